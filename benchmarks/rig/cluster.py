@@ -83,7 +83,7 @@ class Cluster:
 
 
 @contextmanager
-def started(binary: Path, links: list[Link], flags: list[str]) -> Iterator[Cluster]:
+def started(binary: Path, links: list[Link], flags: list[str], disks: int) -> Iterator[Cluster]:
     """A node on each link. They are stopped and erased afterwards."""
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory())).resolve()
@@ -93,8 +93,9 @@ def started(binary: Path, links: list[Link], flags: list[str]) -> Iterator[Clust
         founders = ",".join(f"{link.host}:{PORT}" for link in links[:3])
         for link in links:
             home = folder / str(link.host)
-            disk = Disk(home, library)
-            command = [*link.enter.split(), str(binary), "node", f"--dir={disk.folder}", *flags]
+            disk = Disk(home, library, disks)
+            command = [*link.enter.split(), str(binary), "node", *flags]
+            command += [f"--dir={folder}" for folder in disk.folders]
             command += [f"--secrets={secrets}", f"--advertise={link.host}:{PORT}"]
             process = subprocess.Popen(
                 [*command, f"--join={founders}"],

@@ -1,8 +1,9 @@
-/* Preloaded into a node, to give it a slow disk of its own. disk.py sets and reads its panel.
+/* Preloaded into a node, to give it slow disks of its own. disk.py sets and reads their panel.
  *
- * A read or write under RIG_DISK is done for real, and then waits its turn at the disk's rate,
- * whether or not the page cache served it. Those under RIG_UNPACED wait only while the disk is
- * stalled.
+ * Each disk is a folder whose path is RIG_DISK and a number. A read or write there is done for real,
+ * and then waits its turn at that disk's rate, whether or not the page cache served it. Those of the
+ * catalog wait only while the disks are stalled: behind whole bricks at this rate, a commit would wait
+ * far longer than on a real disk.
  */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -10,7 +11,6 @@
 #include <fcntl.h>
 #include <limits.h>
 #include <pthread.h>
-#include <stdbool.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -21,11 +21,13 @@
 #include <unistd.h>
 
 #define SECOND 1000000000ull
+#define MOST_DISKS 64
+#define UNPACED (-1)
 
 static struct {
     _Atomic uint64_t rate, is_stalled, read, read_directly, written;
 } *panel;
-static const char *disk, *unpaced;
+static const char *disk;
 
 __attribute__((constructor)) static void open_panel(void) {
     int file = open(getenv("RIG_PANEL"), O_RDWR);
@@ -35,20 +37,20 @@ __attribute__((constructor)) static void open_panel(void) {
         _exit(1);
     }
     close(file);
-    unpaced = getenv("RIG_UNPACED");
     disk = getenv("RIG_DISK");
 }
 
-/* Waits out a stall if the file is on the disk, and says whether its bytes are paced. */
-static bool admit(int file) {
+/* Waits out a stall if the file is on a disk. Gives that disk's number, or UNPACED. */
+static int admit(int file) {
     char link[32], path[PATH_MAX];
     snprintf(link, sizeof link, "/proc/self/fd/%d", file);
     ssize_t length = disk ? readlink(link, path, sizeof path - 1) : -1;
-    if (length < 0) return false;
+    if (length < 0) return UNPACED;
     path[length] = 0;
-    if (strncmp(path, disk, strlen(disk))) return false;
+    if (strncmp(path, disk, strlen(disk))) return UNPACED;
+    const char *rest = path + strlen(disk);
     while (panel->is_stalled) usleep(10000);
-    return strncmp(path, unpaced, strlen(unpaced));
+    return strstr(rest, "/catalog/") ? UNPACED : atoi(rest) % MOST_DISKS;
 }
 
 static uint64_t nanoseconds(void) {
@@ -57,16 +59,16 @@ static uint64_t nanoseconds(void) {
     return now.tv_sec * SECOND + now.tv_nsec;
 }
 
-/* The disk serves one call at a time, and saves up nothing while it is idle. */
-static void wait_turn(uint64_t asked_at, uint64_t bytes) {
+/* A disk serves one call at a time, and saves up nothing while it is idle. */
+static void wait_turn(int number, uint64_t asked_at, uint64_t bytes) {
     static pthread_mutex_t queue = PTHREAD_MUTEX_INITIALIZER;
-    static uint64_t free_at;
+    static uint64_t free_at[MOST_DISKS];
     uint64_t rate = panel->rate;
     if (!rate) return;
     pthread_mutex_lock(&queue);
-    if (free_at < asked_at) free_at = asked_at;
-    free_at += bytes * SECOND / rate;
-    struct timespec done = {free_at / SECOND, free_at % SECOND};
+    if (free_at[number] < asked_at) free_at[number] = asked_at;
+    free_at[number] += bytes * SECOND / rate;
+    struct timespec done = {free_at[number] / SECOND, free_at[number] % SECOND};
     pthread_mutex_unlock(&queue);
     while (clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &done, NULL) == EINTR) continue;
 }
@@ -87,12 +89,12 @@ static void count_write(int file, uint64_t bytes) { panel->written += bytes; }
 
 #define PACE(name, count, ...)                          \
     {                                                   \
-        bool is_paced = admit(file);                    \
+        int number = admit(file);                       \
         uint64_t asked_at = nanoseconds();              \
         ssize_t bytes = NEXT(name)(file, __VA_ARGS__);  \
-        if (is_paced && bytes > 0) {                    \
+        if (number != UNPACED && bytes > 0) {           \
             count(file, bytes);                         \
-            wait_turn(asked_at, bytes);                 \
+            wait_turn(number, asked_at, bytes);         \
         }                                               \
         return bytes;                                   \
     }

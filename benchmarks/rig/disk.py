@@ -1,4 +1,4 @@
-"""A slow disk for one node, which `disk.c` imposes from inside its process."""
+"""Slow disks for one node, which `disk.c` imposes from inside its process."""
 
 import ctypes
 import mmap
@@ -7,7 +7,7 @@ from pathlib import Path
 
 
 class Panel(ctypes.Structure):
-    """Memory shared with the node. The rate is in bytes a second, and 0 is no limit."""
+    """Memory shared with the node. Each disk's rate is in bytes a second, and 0 is no limit."""
 
     _fields_ = tuple(
         (name, ctypes.c_uint64)
@@ -22,19 +22,17 @@ def compile_library(folder: Path) -> Path:
 
 
 class Disk:
-    def __init__(self, home: Path, library: Path) -> None:
+    def __init__(self, home: Path, library: Path, count: int = 1) -> None:
         root, panel = home / "disk", home / "panel"
         root.mkdir(parents=True)
         with panel.open("w+b") as file:
             file.truncate(ctypes.sizeof(Panel))
             self.panel = Panel.from_buffer(mmap.mmap(file.fileno(), 0))
-        #: The node's folder. It has no siblings, or their nodes would take turns at one disk.
-        self.folder = root / "data"
+        #: The node's folders. Another node's, beside them, would take turns with them at one disk.
+        self.folders = [root / f"data{number}" for number in range(count)]
         self.environment = {
             "LD_PRELOAD": str(library),
             "RIG_PANEL": str(panel),
-            "RIG_DISK": f"{root}/",
-            # Behind whole bricks at this rate, a commit would wait far longer than on a real disk.
-            "RIG_UNPACED": str(self.folder / "catalog"),
+            "RIG_DISK": f"{root}/data",
             "TMPDIR": str(root),
         }

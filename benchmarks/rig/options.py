@@ -9,7 +9,7 @@ from pathlib import Path
 from .faults import FAULTS
 from .jobs import JOBS, MAIN_JOBS
 
-#: A link's rate, as a multiple of a disk's.
+#: A link's rate, as a multiple of that of all a node's disks.
 LINKS = {"thin": 0.25, "half": 0.5, "even": 1, "fat": 3}
 #: The setting in which nothing is slowed.
 BARE = "bare"
@@ -30,6 +30,7 @@ class Options:
     repeats: int
     nodes: int
     disk: float
+    disks: int
     preset: str
     shape: str | None
     chunks: str | None
@@ -51,7 +52,7 @@ class Options:
 
     @property
     def link_rate(self) -> int:
-        return round(self.disk_rate * LINKS.get(self.setting, 0))
+        return round(self.disks * self.disk_rate * LINKS.get(self.setting, 0))
 
     @property
     def source_flags(self) -> list[str]:
@@ -69,7 +70,8 @@ def parse() -> Options:
     add("--jobs", nargs="+", choices=[*JOBS, DAY], default=list(MAIN_JOBS), help="what to time")
     add("--repeats", type=int, default=3, help="runs of each job by each build")
     add("--nodes", type=int, default=12, help="the size of the cluster")
-    add("--disk", type=float, default=40, help="MB/s of each node's disk")
+    add("--disk", type=float, default=40, help="MB/s of each disk")
+    add("--disks", type=int, choices=range(1, 65), metavar="N", default=1, help="of each node")
     add("--preset", choices=PRESETS, default="deep", help="the source's shape and chunks")
     add("--shape", help="another shape, as time=N,depth=N,lat=N,lon=N")
     add("--chunks", help="other chunks, as DIM=N,...")

@@ -31,7 +31,7 @@ class Run:
 
 
 def measure(build: Path, job: str, seed: int, links: list[Link], options: Options) -> Run:
-    with started(build.resolve(), links, options.node_flags) as cluster:
+    with started(build.resolve(), links, options.node_flags, options.disks) as cluster:
         source = _make_source(cluster, seed, options)
         if job == DAY:
             figures, details = _time_day(cluster, source, seed, options)
@@ -78,7 +78,7 @@ def _time_job(cluster: Cluster, source: Json, job: Job, options: Options) -> tup
     if options.disk_rate:
         usage.require_paced(used)
         least_bytes = source_bytes + OUTPUTS_IN_LIMIT * output["stored_bytes"]
-        limit = least_bytes / (options.nodes * options.disk_rate)
+        limit = least_bytes / (options.nodes * options.disks * options.disk_rate)
         figures |= {"limit": limit, "x_limit": seconds / limit}
     if not options.warm:
         usage.require_cold(used, source_bytes)

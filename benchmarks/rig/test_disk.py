@@ -30,7 +30,7 @@ def disk(tmp_path: Path) -> Disk:
 
 def work(disk: Disk, name: str, timeout: float = 300) -> None:
     """Writes a MiB, reads it through the page cache, and reads it directly."""
-    path = disk.folder / name
+    path = disk.folders[0] / name
     path.parent.mkdir(parents=True, exist_ok=True)
     command = [sys.executable, "-c", WORK, str(path)]
     subprocess.run(command, env=os.environ | disk.environment, check=True, timeout=timeout)

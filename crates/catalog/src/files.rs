@@ -14,7 +14,7 @@ use crate::{
     codec::{decode, encode},
 };
 
-pub(crate) const FOLDER: &str = "catalog";
+pub(crate) const FOLDER: &str = halocline_platform::CATALOG_FOLDER;
 
 const MAGIC: &[u8; 12] = b"halocline/ct";
 

@@ -1,6 +1,7 @@
 //! What one node is doing and has done, for its metrics. It asks no other node.
 
 use halocline_core::{Counters, Result};
+use halocline_platform::DiskState;
 
 use crate::Engine;
 
@@ -15,18 +16,22 @@ pub struct Vitals {
     pub free_bytes: u64,
     /// The size of its disk.
     pub total_bytes: u64,
+    /// Each of its disks, if it has several.
+    pub disks: Vec<DiskState>,
 }
 
 impl Engine {
     /// This node's state.
     pub async fn vitals(&self) -> Result<Vitals> {
         let disk = self.local.platform.disk.clone();
-        let space = self.local.workers().io(move || disk.space()).await?;
+        let (space, disks) = self.local.workers().io(move || (disk.space(), disk.states())).await;
+        let space = space?;
         Ok(Vitals {
             totals: self.local.lifetime.counts(),
             jobs_coordinated: self.coordinator.jobs_in_hand() as u64,
             free_bytes: space.free,
             total_bytes: space.total,
+            disks,
         })
     }
 }

@@ -79,6 +79,66 @@ pub trait Disk: Send + Sync + 'static {
 
     /// Tells its file system from the others on its machine.
     fn device(&self) -> io::Result<u64>;
+
+    /// The size of the file system that a shard's folder is on.
+    fn space_at(&self, _path: &str) -> io::Result<Space> {
+        self.space()
+    }
+    /// Which of the node's disks has a shard's folder, or a file in it. It does not block.
+    fn number_of(&self, _path: &str) -> usize {
+        0
+    }
+    /// Hints that a shard's folder, which is yet to be made, will link files of another. The first
+    /// hint counts. It does not block.
+    fn wish_beside(&self, _folder: &str, _other: &str) {}
+    /// Tests each of several disks. It gives the names of the shards' folders that have gone with one
+    /// that has failed, or have come back with one that works again.
+    fn check(&self) -> Vec<String> {
+        Vec::new()
+    }
+    /// The state of each of several disks.
+    fn states(&self) -> Vec<DiskState> {
+        Vec::new()
+    }
+}
+
+/// One of a node's several disks.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DiskState {
+    /// The folder that the node was given.
+    pub dir: String,
+    /// Why it is not in use.
+    pub fault: Option<String>,
+    /// Its size, which is zero while it is not in use.
+    pub space: Space,
+}
+
+impl dyn Disk {
+    /// Tests that it still takes a write to this file, syncs it, and gives it back.
+    pub fn test(&self, path: &str) -> io::Result<()> {
+        const CONTENTS: &[u8] = b"A node writes this file again and again, to test its disk.\n";
+        let file = self.open(path, Access::Write)?;
+        file.write_at(CONTENTS, 0)?;
+        file.sync()?;
+        let (file, mut found) = (self.open(path, Access::Read)?, [0; CONTENTS.len()]);
+        file.evict()?;
+        file.read_at(&mut found, 0)?;
+        if found == CONTENTS { Ok(()) } else { Err(io::Error::other("it did not keep a write")) }
+    }
+}
+
+impl dyn File {
+    /// Gives another file the same bytes and the same time, and syncs it.
+    pub fn copy_to(&self, to: &dyn File) -> io::Result<()> {
+        const STEP_BYTES: u64 = 1 << 20;
+        let size = self.size()?;
+        for offset in (0..size).step_by(STEP_BYTES as usize) {
+            to.write_at(&self.read_range(offset..size.min(offset + STEP_BYTES))?, offset)?;
+        }
+        to.resize(size)?;
+        to.set_modified(self.stat()?.modified_ms)?;
+        to.sync_all()
+    }
 }
 
 /// An open file.

@@ -9,6 +9,7 @@
 
 mod account;
 mod disk;
+mod disks;
 mod meter;
 mod named;
 mod network;
@@ -22,7 +23,8 @@ mod workers;
 use std::{sync::Arc, time::Duration};
 
 pub use account::Account;
-pub use disk::{Access, DIRECT_ALIGN, Disk, File, Space, Stat};
+pub use disk::{Access, DIRECT_ALIGN, Disk, DiskState, File, Space, Stat};
+pub use disks::{CATALOG_FOLDER, DRAFT_PREFIX, SHARDS_FOLDER};
 use halocline_core::{JobId, Result};
 pub use meter::{DiskLoad, DiskMeter};
 pub use network::{CARRIER_QUIET, Channel, Handler, MESSAGE_BYTES, Network, longest_transfer};
@@ -75,9 +77,9 @@ pub struct Usage {
 pub struct Platform {
     /// Its clock and randomness.
     pub host: Arc<dyn Host>,
-    /// Its folder.
+    /// Its folders, as one.
     pub disk: Arc<dyn Disk>,
-    /// Times the calls to that folder.
+    /// Times the calls to those folders.
     pub disk_meter: DiskMeter,
     /// The other nodes.
     pub network: Arc<dyn Network>,

@@ -17,15 +17,18 @@ pub type Task = Box<dyn FnOnce() + Send>;
 pub trait Workers: Send + Sync + 'static {
     /// The number of large computing tasks that run at once. As many small ones may run besides.
     fn cores(&self) -> usize;
+    /// The number of disks that the node was given.
+    fn disks(&self) -> usize;
     /// Queues a task that keeps a core busy.
     fn spawn_compute(&self, share: Share, task: Task);
     /// Starts a task that mostly waits for the disk, and asks little of it.
     fn spawn_io(&self, task: Task);
-    /// Queues a task that may keep the disk busy for a few milliseconds, such as a large write.
-    fn spawn_disk(&self, share: Share, task: Task);
+    /// Queues a task that may keep a disk busy for a few milliseconds, such as a large write. Each
+    /// [disk](crate::Disk::number_of) has its own queue.
+    fn spawn_disk(&self, disk: usize, share: Share, task: Task);
     /// The same for a read, which never waits for a thread behind writes.
-    fn spawn_read(&self, share: Share, task: Task);
-    /// The number of large work's reads that run at once, which is enough to keep a fast disk busy.
+    fn spawn_read(&self, disk: usize, share: Share, task: Task);
+    /// The number of large work's reads that run at once, which is enough to keep fast disks busy.
     fn reads(&self) -> usize;
     /// Opens a priority window, during which large work on the same disk pauses.
     fn open_window(&self) -> PriorityWindow;
@@ -74,24 +77,34 @@ impl dyn Workers {
     }
 
     /// Queues `work` for a turn at the disk at once, and gives a future of its result.
-    pub fn disk<T, F>(&self, share: Share, work: F) -> impl Future<Output = T> + Send + use<T, F>
+    pub fn disk<T, F>(
+        &self,
+        disk: usize,
+        share: Share,
+        work: F,
+    ) -> impl Future<Output = T> + Send + use<T, F>
     where
         T: Send + 'static,
         F: FnOnce() -> T + Send + 'static,
     {
         let (task, result) = with_result(work);
-        self.spawn_disk(share, task);
+        self.spawn_disk(disk, share, task);
         result
     }
 
     /// The same for `work` that reads.
-    pub fn read<T, F>(&self, share: Share, work: F) -> impl Future<Output = T> + Send + use<T, F>
+    pub fn read<T, F>(
+        &self,
+        disk: usize,
+        share: Share,
+        work: F,
+    ) -> impl Future<Output = T> + Send + use<T, F>
     where
         T: Send + 'static,
         F: FnOnce() -> T + Send + 'static,
     {
         let (task, result) = with_result(work);
-        self.spawn_read(share, task);
+        self.spawn_read(disk, share, task);
         result
     }
 }

@@ -9,7 +9,9 @@ use halocline_platform::{
 };
 
 fn real_platform(dir: &Path) -> Result<Platform> {
-    real::platform(dir, 1, Machine::new(&Net::new(0), "a:1").boot().network)
+    real::platform(&[dir.into()], 1, Machine::new(&Net::new(0), "a:1").boot().network, |_| {
+        Ok(Ok(()))
+    })
 }
 
 fn put(disk: &dyn Disk, path: &str, bytes: &[u8]) {

@@ -11,7 +11,14 @@ use halocline_platform::{
 
 fn workers(cores: usize) -> Arc<dyn Workers> {
     let network = Machine::new(&Net::new(0), "a:1").boot().network;
-    real::platform(tempfile::tempdir().unwrap().path(), cores, network).unwrap().workers
+    real::platform::<halocline_core::Error>(
+        &[tempfile::tempdir().unwrap().path().into()],
+        cores,
+        network,
+        |_| Ok(Ok(())),
+    )
+    .unwrap()
+    .workers
 }
 
 #[tokio::test]

@@ -22,7 +22,9 @@ pub use access::{
 pub use arrays::{
     ArrayInfo, ArraySchema, Origin, Planned, PlannedStage, Ranges, UrlRequest, Verification,
 };
-pub use cluster::{DeadNode, Health, Node, NodeId, Outlook, Phase, Racks, Status, Suspicion};
+pub use cluster::{
+    DeadNode, FailedDisk, Health, Node, NodeId, Outlook, Phase, Racks, Status, Suspicion,
+};
 pub use files::{Export, NewExport, NewImport};
 pub use hardware::{DiskTest, NodeTiming, NodeUsage};
 pub use inspect::{Bricks, Explanation, NodeTime, Span};

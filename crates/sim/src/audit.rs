@@ -113,8 +113,13 @@ pub async fn audit(client: &Client<'_>) {
     }
     let is_empty = async || {
         for machine in &client.cluster.machines {
-            let files = machine.drive().files();
-            let left = files.iter().find(|(path, _)| !path.starts_with("catalog/"));
+            let files = machine.files();
+            let stays = |path: &str| {
+                ["disks", ".disks", "probe"].contains(&path)
+                    || path.starts_with("epoch-")
+                    || path.starts_with("catalog/")
+            };
+            let left = files.iter().find(|(path, _)| !stays(path));
             ensure!(left.is_none(), Unavailable, "{} still has {left:?}", machine.addr());
         }
         Ok(())

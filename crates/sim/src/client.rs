@@ -224,7 +224,7 @@ impl<'a> Client<'a> {
 
     fn has_part(&self, node: usize, job: JobId, hash: Digest) -> bool {
         let (folder, name) = (format!("shards/{job}."), hash.to_string());
-        let files = self.cluster.machines[node].drive().files();
+        let files = self.cluster.machines[node].files();
         files.iter().any(|(path, _)| path.starts_with(&folder) && path.ends_with(&name))
     }
 

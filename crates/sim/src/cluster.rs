@@ -45,6 +45,9 @@ pub const STRIPE_SEEDS: u64 = 3_000_000_000;
 /// The seeds whose clusters call the catalog's leader through two relays, however small they are.
 pub const RELAY_SEEDS: Range<u64> = 500_000_000..600_000_000;
 
+/// The seeds in each thousand million whose nodes have three disks each.
+pub const DISK_SEEDS: Range<u64> = 700_000_000..800_000_000;
+
 /// What a cluster is made of.
 #[derive(Clone, Debug)]
 pub struct Setup {
@@ -52,6 +55,8 @@ pub struct Setup {
     pub seed: u64,
     /// The number of nodes.
     pub nodes: usize,
+    /// The number of disks that each has.
+    pub disks: usize,
     /// Every node's settings.
     pub settings: Settings,
     /// See [`Config::retention`].
@@ -76,6 +81,7 @@ impl Setup {
         Self {
             seed,
             nodes: 7,
+            disks: 1,
             settings: Settings { brick_bytes: Some(256), ..Settings::default() },
             retention: Duration::from_secs(24 * 3600),
             dead_after: Duration::from_secs(20),
@@ -97,9 +103,11 @@ impl Setup {
         let is_for_stripes = rng.get_seed() >= STRIPE_SEEDS;
         let sizes: &[u64] = if is_for_stripes { &[6, 7, 9, 12] } else { &[5, 6, 7, 7, 7, 9] };
         let has_relays = RELAY_SEEDS.contains(&rng.get_seed());
+        let disks = if DISK_SEEDS.contains(&(rng.get_seed() % 1_000_000_000)) { 3 } else { 1 };
         let mut pick = |choices: &[u64]| choices[rng.usize(..choices.len())];
         Self {
             nodes: pick(sizes) as usize + if has_relays { 4 } else { 0 },
+            disks,
             relays: if has_relays { 2 } else { RELAYS },
             settings: Settings {
                 memory_bytes: pick(&[16, 512]) << 20,
@@ -159,6 +167,7 @@ impl Cluster {
         let net = Net::new(setup.seed);
         let machine = |node| {
             Machine::new(&net, &format!("n{node}:1"))
+                .with_drives(setup.disks)
                 .with_work_delay(setup.work_delay)
                 .with_disk_time(setup.disk_time)
         };
@@ -222,7 +231,8 @@ impl Cluster {
         let config = Config { checks_invariants: true, relays: self.setup.relays, ..config };
         let (started, wrap) = (process.engine.clone(), self.wrap.clone());
         process.runtime.spawn(async move {
-            let engine = Engine::start(platform, Arc::new(files), config, settings).await;
+            let engine =
+                async { Engine::start(platform?, Arc::new(files), config, settings).await }.await;
             match &engine {
                 Ok(engine) => machine.serve(wrap(engine.clone())),
                 Err(refusal) => info!(%refusal, "did not start"),

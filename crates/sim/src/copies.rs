@@ -27,7 +27,7 @@ pub async fn watch_copies(client: &Client<'_>) {
         };
         let machines = client.cluster.machines.iter().enumerate();
         let unharmed = machines.filter(|(node, _)| !harmed.contains(node));
-        let disks: Vec<_> = unharmed.map(|(_, it)| folders(it.drive().files())).collect();
+        let disks: Vec<_> = unharmed.map(|(_, it)| folders(it.files())).collect();
         for version in versions {
             let (cells, stripes) =
                 (version.cells, stripes.entry(version.cells).or_insert(Vec::new()));
@@ -56,7 +56,9 @@ pub async fn watch_copies(client: &Client<'_>) {
 
 fn folders(files: Vec<(String, u64)>) -> Folders {
     let mut folders = Folders::new();
-    for (folder, name) in files.iter().filter_map(|(path, _)| path.rsplit_once('/')) {
+    // Two of a node's drives may have the same file.
+    let paths = BTreeSet::from_iter(files.into_iter().map(|(path, _)| path));
+    for (folder, name) in paths.iter().filter_map(|path| path.rsplit_once('/')) {
         let (has_manifest, bricks) = folders.entry(folder.to_owned()).or_default();
         *has_manifest |= name.starts_with("page-");
         *bricks += usize::from(name.split('-').count() == 3);

@@ -1,7 +1,7 @@
 //! The ways in which one node can fail.
 
 use fastrand::Rng;
-use halocline_platform::sim::{DiskFaults, Machine, Snapshot};
+use halocline_platform::sim::{DiskFaults, Drive, Snapshot};
 use tracing::info;
 
 use crate::{Client, Cluster};
@@ -33,6 +33,8 @@ pub enum Fault {
     Falter,
     /// Bits flip in its files.
     Rot,
+    /// Some of its several disks fail every call.
+    Break,
 }
 
 impl Fault {
@@ -41,11 +43,17 @@ impl Fault {
         [Crash, PowerCut, Pause, Isolate, Deafen, Mute, Fray, Erase, RollBack, Fill, Falter, Rot]
     };
 
-    pub fn begin(self, client: &Client, node: usize, image: &Snapshot, rng: &mut Rng) {
+    pub fn begin(self, client: &Client, node: usize, images: &[Snapshot], rng: &mut Rng) {
         info!(node, fault = ?self, "begin");
         let Cluster { net, machines, .. } = client.cluster;
-        let (machine, drive) = (&machines[node], machines[node].drive());
-        if matches!(self, Self::Erase | Self::RollBack | Self::Falter | Self::Rot) {
+        let machine = &machines[node];
+        let mut struck = Vec::from_iter(machine.drives().iter().zip(images));
+        if struck.len() > 1 {
+            rng.shuffle(&mut struck);
+            struck.truncate(rng.usize(..=struck.len()).max(1));
+        }
+        let drives = struck.iter().map(|&(drive, _)| drive);
+        if matches!(self, Self::Erase | Self::RollBack | Self::Falter | Self::Rot | Self::Break) {
             client.ledger.borrow_mut().harmed.insert(node);
         }
         match self {
@@ -54,11 +62,11 @@ impl Fault {
             Self::PowerCut => machine.power_cut(),
             Self::Erase => {
                 machine.power_cut();
-                drive.erase();
+                drives.for_each(Drive::erase);
             }
             Self::RollBack => {
                 machine.power_cut();
-                drive.roll_back(image.clone());
+                struck.iter().for_each(|&(drive, image)| drive.roll_back(image.clone()));
             }
             Self::Isolate | Self::Deafen | Self::Mute | Self::Fray => {
                 for other in machines {
@@ -72,16 +80,20 @@ impl Fault {
             }
             Self::Fill => {
                 client.expect_full_disks();
-                let used: u64 = drive.files().iter().map(|(_, size)| size).sum();
-                let capacity = Some(used + rng.u64(..4) * 4096);
-                drive.set_faults(DiskFaults { capacity, ..DiskFaults::default() });
+                for drive in drives {
+                    let used: u64 = drive.files().iter().map(|(_, size)| size).sum();
+                    let capacity = Some(used + rng.u64(..4) * 4096);
+                    drive.set_faults(DiskFaults { capacity, ..DiskFaults::default() });
+                }
             }
-            Self::Falter => drive.set_faults(DiskFaults {
-                capacity: None,
-                write: rng.f64() / 2.0,
-                sync: rng.f64(),
+            Self::Falter => drives.for_each(|drive| {
+                let (write, sync) = (rng.f64() / 2.0, rng.f64());
+                drive.set_faults(DiskFaults { capacity: None, write, sync });
             }),
-            Self::Rot => (0..rng.u8(1..10)).for_each(|_| flip_a_bit(machine, rng)),
+            Self::Rot => {
+                drives.for_each(|drive| (0..rng.u8(1..10)).for_each(|_| flip_a_bit(drive, rng)));
+            }
+            Self::Break => drives.for_each(|drive| drive.set_broken(true)),
         }
     }
 
@@ -89,7 +101,10 @@ impl Fault {
         info!(node, fault = ?self, "end");
         let machine = &cluster.machines[node];
         cluster.pause(node, false);
-        machine.drive().set_faults(DiskFaults::default());
+        for drive in machine.drives() {
+            drive.set_faults(DiskFaults::default());
+            drive.set_broken(false);
+        }
         for other in &cluster.machines {
             cluster.net.unblock(machine.addr(), other.addr());
             cluster.net.unblock(other.addr(), machine.addr());
@@ -101,8 +116,8 @@ impl Fault {
     }
 }
 
-fn flip_a_bit(machine: &Machine, rng: &mut Rng) {
-    let mut files = machine.drive().files();
+fn flip_a_bit(drive: &Drive, rng: &mut Rng) {
+    let mut files = drive.files();
     if rng.u8(..6) == 0 {
         files.retain(|(path, _)| path.starts_with("catalog/"));
     }
@@ -111,6 +126,6 @@ fn flip_a_bit(machine: &Machine, rng: &mut Rng) {
         let depth = rng.u64(..size) >> rng.u8(..12);
         let offset = if rng.bool() { depth } else { size - 1 - depth };
         info!(path, offset, "flip");
-        machine.drive().flip_bit(&path, offset).expect("the file was just listed");
+        drive.flip_bit(&path, offset).expect("the file was just listed");
     }
 }

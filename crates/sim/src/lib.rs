@@ -30,7 +30,9 @@ use std::cell::Cell;
 
 pub use audit::{audit, repaired, settled};
 pub use client::{Client, user};
-pub use cluster::{Cluster, RELAY_SEEDS, RIM_SEEDS, SHARING_SEEDS, STRIPE_SEEDS, Setup};
+pub use cluster::{
+    Cluster, DISK_SEEDS, RELAY_SEEDS, RIM_SEEDS, SHARING_SEEDS, STRIPE_SEEDS, Setup,
+};
 pub use copies::watch_copies;
 pub use decoder::decode_stripes;
 use fastrand::Rng;

@@ -13,7 +13,7 @@ use std::{
 use fastrand::Rng;
 use futures::future::{OptionFuture, join, join_all};
 use halocline_core::ErrorKind;
-use halocline_platform::sim::{NetFaults, Snapshot};
+use halocline_platform::sim::{Drive, NetFaults, Snapshot};
 use tracing::info;
 
 use crate::{Client, faults::Fault, repaired};
@@ -35,9 +35,12 @@ impl Nemesis<'_> {
     pub async fn run(&self, mut rng: Rng) {
         let machines = &self.client.cluster.machines;
         // A run with only some kinds of fault goes deeper into each.
-        let mut kinds = Fault::ALL;
+        let mut kinds = Fault::ALL.to_vec();
         rng.shuffle(&mut kinds);
-        let kinds = &kinds[..rng.usize(2..=kinds.len())];
+        kinds.truncate(rng.usize(2..=kinds.len()));
+        if self.client.cluster.setup.disks > 1 {
+            kinds.extend([Fault::Break; 2]);
+        }
         if rng.u8(..8) == 0 && self.flawed.is_none() {
             // The cluster is still being founded.
             self.blackout(Duration::from_millis(rng.u64(..1000)), rng.fork()).await;
@@ -49,11 +52,30 @@ impl Nemesis<'_> {
                 suspects = self.choose_two(&mut rng).await;
             }
             if round == 0 || rng.u8(..3) == 0 {
-                images = machines.iter().map(|machine| machine.drive().snapshot()).collect();
+                images = machines
+                    .iter()
+                    .map(|it| it.drives().iter().map(Drive::snapshot).collect())
+                    .collect();
             }
             let plan = |&node| (node, kinds[rng.usize(..kinds.len())]);
             let faults: Vec<_> = suspects.iter().map(plan).collect();
             self.round(&faults[usize::from(rng.u8(..4) == 0)..], &images, &mut rng).await;
+        }
+        if self.client.cluster.setup.disks > 1 {
+            self.restart_for_disks().await;
+        }
+    }
+
+    /// A disk that did not work when its node started is not used until the next start.
+    async fn restart_for_disks(&self) {
+        let cluster = self.client.cluster;
+        cluster.until(|| self.done.get()).await;
+        cluster.sleep(Duration::from_secs(15)).await;
+        for node in 0..cluster.machines.len() {
+            let vitals = cluster.ask(node, async |engine| engine.vitals().await).await;
+            if vitals.is_ok_and(|it| it.disks.iter().any(|disk| disk.fault.is_some())) {
+                cluster.boot(node);
+            }
         }
     }
 
@@ -75,7 +97,7 @@ impl Nemesis<'_> {
         }
     }
 
-    async fn round(&self, faults: &[(usize, Fault)], images: &[Snapshot], rng: &mut Rng) {
+    async fn round(&self, faults: &[(usize, Fault)], images: &[Vec<Snapshot>], rng: &mut Rng) {
         let cluster = self.client.cluster;
         cluster.net.set_faults(weather(rng));
         cluster.machines[rng.usize(..images.len())].set_clock_skew(rng.i64(-YEAR_MS..YEAR_MS));
@@ -93,7 +115,7 @@ impl Nemesis<'_> {
     }
 
     /// One fault on one node, from start to end.
-    async fn spell(&self, node: usize, fault: Fault, image: &Snapshot, mut rng: Rng) {
+    async fn spell(&self, node: usize, fault: Fault, image: &[Snapshot], mut rng: Rng) {
         let (cluster, ledger) = (self.client.cluster, &self.client.ledger);
         ledger.borrow_mut().fault_begins(node);
         // Jobs are brief, so a fault at a random time would seldom meet one.
@@ -154,9 +176,14 @@ impl Nemesis<'_> {
         let cluster = self.client.cluster;
         cluster.until(|| cluster.start(node).is_some()).await;
         if let Some(Err(refusal)) = cluster.start(node) {
+            let drives = cluster.machines[node].drives();
             match (fault, refusal.kind) {
-                (Fault::Rot, ErrorKind::Corrupt) => cluster.machines[node].drive().erase(),
-                (Fault::Fill | Fault::Falter, _) => {}
+                (Fault::Rot, ErrorKind::Corrupt) => drives.iter().for_each(Drive::erase),
+                // An old disk may be from before the node was last erased, and so another node's.
+                (Fault::RollBack, _) if refusal.message.contains("different nodes") => {
+                    drives.iter().for_each(Drive::erase)
+                }
+                (Fault::Fill | Fault::Falter | Fault::Break, _) => {}
                 _ => panic!("node {node} did not start: {refusal:?}"),
             }
             cluster.boot(node);

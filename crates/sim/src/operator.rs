@@ -73,7 +73,7 @@ pub async fn replace_removed(client: &Client<'_>) {
             if let Some(refusal) = refusal {
                 info!(node, %refusal, "replace");
                 machine.power_cut();
-                machine.drive().erase();
+                machine.drives().iter().for_each(|drive| drive.erase());
                 cluster.boot(node);
             }
         }

@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use fastrand::Rng;
-use halocline_platform::sim::Machine;
+use halocline_platform::sim::Drive;
 use tracing::info;
 
 use crate::Client;
@@ -25,21 +25,27 @@ pub async fn rot_kept_work(client: &Client<'_>, rng: &mut Rng) {
     let folders =
         Vec::from_iter(stages.iter().map(|it| format!("shards/{}.{}.", it.job, it.index)));
     let share = [0.2, 1.0][rng.usize(..2)];
-    for machine in &cluster.machines {
-        for (path, size) in kept_files(machine, &folders) {
+    let drives =
+        cluster.machines.iter().flat_map(|it| it.drives().iter().map(move |drive| (it, drive)));
+    for (machine, drive) in drives {
+        for (path, size) in kept_files(drive, &folders) {
             if size > 0 && rng.f64() < share {
                 // A small brick is mostly padding, and its tiles come first.
                 let offset = rng.u64(..size) >> rng.u8(..12);
                 info!(node = machine.addr(), path, offset, "rot in kept work");
-                machine.drive().flip_bit(&path, offset).expect("the file was just listed");
+                drive.flip_bit(&path, offset).expect("the file was just listed");
             }
         }
     }
 }
 
 /// The path and size of each file of work that has no name in these folders.
-fn kept_files(machine: &Machine, folders: &[String]) -> Vec<(String, u64)> {
-    let (disk, mut files) = (machine.drive().mount(), machine.drive().files());
+fn kept_files(drive: &Drive, folders: &[String]) -> Vec<(String, u64)> {
+    let (disk, mut files) = (drive.mount(), drive.files());
+    if disk.space().is_err() {
+        // The drive is broken.
+        return Vec::new();
+    }
     let id = |path: &str| disk.stat(path).expect("the file was just listed").id;
     let paths = files.iter().map(|(path, _)| path);
     let committed = paths.filter(|path| folders.iter().any(|folder| path.starts_with(folder)));

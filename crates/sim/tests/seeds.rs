@@ -1,6 +1,6 @@
 //! A quick set of seeds. `halocline-sim run` runs more, and `halocline-sim replay` explains one.
 
-use halocline_sim::{run, run_analyses, run_flawed, run_flawed_analyses};
+use halocline_sim::{DISK_SEEDS, run, run_analyses, run_flawed, run_flawed_analyses};
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
@@ -31,6 +31,14 @@ fn the_first_seeds_keep_them_in_analyses_while_a_node_miscalculates() {
     for seed in 0..12 {
         println!("seed {seed}");
         assert!(run_flawed_analyses(seed).commits > 0);
+    }
+}
+
+#[test]
+fn the_first_seeds_with_several_disks_keep_them() {
+    for seed in DISK_SEEDS.take(12) {
+        println!("seed {seed}");
+        assert!(run(seed).commits > 0);
     }
 }
 

@@ -249,7 +249,7 @@ impl Brick {
         let tiles =
             Vec::from_iter(numbers.iter().map(|&it| self.index.extents[it as usize].clone()));
         let bytes = tiles.iter().map(|extent| extent.bytes.end - extent.bytes.start).sum();
-        Stretch { files, account: self.account.clone(), tiles, bytes }
+        Stretch { files, path: self.path(0).into(), account: self.account.clone(), tiles, bytes }
     }
 
     /// Tops up the requests to the disk, joining those for tiles that lie side by side.

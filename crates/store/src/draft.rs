@@ -189,7 +189,7 @@ impl Draft {
     ) -> Result<Self> {
         let _creating = account.lap(Activity::Write);
         let file = store.blocking(move |store| {
-            let space = store.platform.disk.space()?;
+            let space = store.platform.disk.space_at(&crate::shards::folder(shard))?;
             // A little space is kept back for the catalog, and for the deletions that free more.
             let slack = (space.total / 64).min(1 << 30);
             ensure!(
@@ -269,7 +269,7 @@ impl Draft {
         assert!(is_aligned, "a direct write must be whole blocks");
         let (draft, len) = (self.file.clone(), bytes.len() as u64);
         let write = move || draft.file.write_at(&bytes, offset).map(|()| bytes);
-        self.file.store.at_disk(self.account.share, len, write).boxed()
+        self.file.store.at_disk(self.file.shard, self.account.share, len, write).boxed()
     }
 
     /// Stores the rim of a file whose index has this hash.
@@ -282,7 +282,7 @@ impl Draft {
         let (draft, account, slices) = (self.file.clone(), self.account.clone(), cutter.finish());
         let len = slices.values().map(|slice| slice.encoded.len() as u64).sum();
         let write = move || draft.store.put_rim((draft.shard, id), size, &slices, terms, &account);
-        self.file.store.at_disk(self.account.share, len, write)
+        self.file.store.at_disk(self.file.shard, self.account.share, len, write)
     }
 
     async fn written(&mut self) -> io::Result<Option<Buffer>> {

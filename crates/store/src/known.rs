@@ -26,6 +26,12 @@ impl Known {
         self.by_cache_key.remove(&(entry, shard))
     }
 
+    /// Forgets all the bricks of some shards.
+    pub fn remove_shards(&mut self, shards: &BTreeSet<ShardId>) {
+        self.by_lineage.retain(|(_, shard, _)| !shards.contains(shard));
+        self.by_cache_key.retain(|(_, shard)| !shards.contains(shard));
+    }
+
     pub fn contains(&self, shard: ShardId, entry: Entry) -> bool {
         self.by_cache_key.contains(&(entry, shard))
     }

@@ -19,8 +19,6 @@ use crate::{
 
 /// Tiles copied in one turn on a core.
 const STEP_TILES: usize = 24;
-/// Bytes of a file that are copied at a time.
-const COPY_BYTES: u64 = 1 << 20;
 
 /// Tiles of an earlier brick that a new one has too.
 pub struct Inheritance {
@@ -145,6 +143,7 @@ impl Store {
         to: ShardId,
         files: impl ExactSizeIterator<Item = usize>,
     ) -> Result<()> {
+        self.platform.disk.wish_beside(&folder(to), brick.path(0));
         self.create_shard(to)?;
         if files.len() == 0 {
             return Ok(());
@@ -160,9 +159,9 @@ impl Store {
     }
 
     /// Gives a file a name in a shard. A damaged copy may have that name, and loses it in one step.
-    /// A file that has as many names as its file system allows is copied instead.
+    /// A file that is on another disk, or has as many names as its file system allows, is copied instead.
     fn link_over(&self, from: &str, shard: ShardId, name: &str) -> Result<()> {
-        use io::ErrorKind::{AlreadyExists, TooManyLinks};
+        use io::ErrorKind::{AlreadyExists, CrossesDevices, TooManyLinks};
         let disk = &self.platform.disk;
         match disk.link(from, name) {
             Err(error) if error.kind() == AlreadyExists => {
@@ -170,12 +169,14 @@ impl Store {
                     return Ok(());
                 }
             }
-            Err(error) if error.kind() == TooManyLinks => {}
+            Err(error) if matches!(error.kind(), TooManyLinks | CrossesDevices) => {}
             linked => return Ok(linked.map(|()| self.note_name(shard, name))?),
         }
         let draft = self.draft_path(shard);
         let made = match disk.link(from, &draft) {
-            Err(error) if error.kind() == TooManyLinks => self.copy_file(from, &draft),
+            Err(error) if matches!(error.kind(), TooManyLinks | CrossesDevices) => {
+                self.copy_file(from, &draft)
+            }
             linked => linked,
         };
         let named = made.and_then(|()| self.rename_draft(&draft, shard, name, None));
@@ -185,15 +186,7 @@ impl Store {
     /// Copies a file and syncs the copy. That has the same time, and so the same condition.
     fn copy_file(&self, from: &str, to: &str) -> io::Result<()> {
         let disk = &self.platform.disk;
-        let (from, to) = (disk.open(from, Access::Read)?, disk.open(to, Access::Write)?);
-        let (size, mut buffer) = (from.size()?, Buffer::default());
-        for offset in (0..size).step_by(COPY_BYTES as usize) {
-            let bytes = buffer.reset(COPY_BYTES.min(size - offset) as usize);
-            from.read_at(bytes, offset)?;
-            to.write_at(bytes, offset)?;
-        }
-        to.set_modified(from.stat()?.modified_ms)?;
-        to.sync_all()
+        disk.open(from, Access::Read)?.copy_to(&*disk.open(to, Access::Write)?)
     }
 }
 

@@ -21,6 +21,7 @@
 mod brick;
 mod buffer;
 mod condition;
+mod disks;
 mod draft;
 mod faults;
 mod files;

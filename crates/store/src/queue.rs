@@ -3,11 +3,11 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use halocline_core::Result;
+use halocline_core::{Result, ShardId};
 use halocline_platform::Share;
 use tokio::{sync::watch, time::Instant};
 
-use crate::{Reach, Store, Stretch};
+use crate::{Reach, Store, Stretch, shards::folder};
 
 /// With less than this left to do, any disk is about to stand idle.
 const BUSY_BYTES: u64 = 1 << 20;
@@ -33,6 +33,7 @@ pub struct Load {
     /// The turns on a core that are under way, or wait to be.
     steps: usize,
     cores: usize,
+    disks: usize,
     averaged_at: Instant,
     /// The averages: the shares of their time for which they had work, and the disk's bytes a second.
     disk_busy: f64,
@@ -41,14 +42,24 @@ pub struct Load {
 }
 
 impl Load {
-    pub(crate) fn new(cores: usize) -> Self {
+    pub(crate) fn new(cores: usize, disks: usize) -> Self {
         let (waiting, steps, disk_busy, cores_busy, rate) = Default::default();
-        Self { waiting, steps, cores, averaged_at: Instant::now(), disk_busy, cores_busy, rate }
+        Self {
+            waiting,
+            steps,
+            cores,
+            disks,
+            averaged_at: Instant::now(),
+            disk_busy,
+            cores_busy,
+            rate,
+        }
     }
 
     /// A job's work for the disk, as a multiple of what keeps that busy.
     pub fn backlog(&self, job: u64) -> f64 {
-        let enough = (self.busy_rate() * BUSY_TIME.as_secs_f64()).max(BUSY_BYTES as f64);
+        let least = (BUSY_BYTES * self.disks as u64) as f64;
+        let enough = (self.busy_rate() * BUSY_TIME.as_secs_f64()).max(least);
         self.waiting.get(&job).map_or(0.0, |&bytes| bytes as f64 / enough)
     }
 
@@ -66,7 +77,7 @@ impl Load {
 
     /// Whether it costs the disk little to read more than a pass turns out to need.
     pub fn is_disk_fast(&self) -> bool {
-        self.busy_rate() >= FAST_RATE
+        self.busy_rate() >= FAST_RATE * self.disks as f64
     }
 
     fn busy_rate(&self) -> f64 {
@@ -140,9 +151,10 @@ impl Drop for OnCore {
 }
 
 impl Store {
-    /// Queues a write of so many bytes at once, and gives a future of its result.
+    /// Queues a write of so many bytes to a shard at once, and gives a future of its result.
     pub fn at_disk<T, F>(
         &self,
+        shard: ShardId,
         share: Share,
         bytes: u64,
         work: F,
@@ -152,7 +164,7 @@ impl Store {
         F: FnOnce() -> T + Send + 'static,
     {
         let waiting = AtDisk::new(&self.load, share.job, bytes);
-        self.platform.workers.disk(share, move || {
+        self.platform.workers.disk(self.platform.disk.number_of(&folder(shard)), share, move || {
             let _waiting = waiting;
             work()
         })
@@ -166,7 +178,7 @@ impl Store {
     ) -> impl Future<Output = Result<Vec<Bytes>>> + Send + use<> {
         let share = stretch.account.share;
         let waiting = AtDisk::new(&self.load, share.job, stretch.memory_bytes());
-        self.platform.workers.read(share, move || {
+        self.platform.workers.read(self.platform.disk.number_of(&stretch.path), share, move || {
             let _waiting = waiting;
             stretch.read(reach)
         })
@@ -186,7 +198,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_fast_disk_is_the_limit_only_while_cores_have_time_to_spare() {
-        let load = watch::Sender::new(Load::new(2));
+        let load = watch::Sender::new(Load::new(2, 1));
         let (_read, _step) = (AtDisk::new(&load, 1, BUSY_BYTES), OnCore::new(&load));
         drop(AtDisk::new(&load, 1, 1 << 40));
         sleep(2 * MEMORY).await;
@@ -201,7 +213,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_slow_disk_is_the_limit_whenever_it_is_busy() {
-        let load = watch::Sender::new(Load::new(1));
+        let load = watch::Sender::new(Load::new(1, 1));
         let (read, _step) = (AtDisk::new(&load, 1, BUSY_BYTES), OnCore::new(&load));
         sleep(2 * MEMORY).await;
         assert!(load.borrow().is_disk_bound());
@@ -212,7 +224,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn each_job_has_its_own_backlog_and_a_fast_disk_needs_a_longer_one() {
-        let load = watch::Sender::new(Load::new(2));
+        let load = watch::Sender::new(Load::new(2, 1));
         let _write = AtDisk::new(&load, 1, 2 * BUSY_BYTES);
         assert_eq!([1, 2].map(|job| load.borrow().backlog(job)), [2.0, 0.0]);
         assert_eq!([1, 2].map(|job| load.borrow().backlog_besides(job)), [0.0, 2.0]);

@@ -10,6 +10,7 @@ use std::{
 use futures::future::join;
 use halocline_core::{Counter, Digest, Error, JobId, Result, ShardId, StageId, ensure, error};
 use halocline_platform::{Access, Account, Activity, Before, Platform, Priority, Share};
+pub(crate) use halocline_platform::{DRAFT_PREFIX, SHARDS_FOLDER as ROOT};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -24,8 +25,6 @@ use crate::{
     record::v1,
 };
 
-pub(crate) const ROOT: &str = "shards";
-pub(crate) const DRAFT_PREFIX: &str = "draft.";
 /// Starts the name of a manifest's file. Format 1 fixes it.
 pub(crate) const MANIFEST_PREFIX: &str = "page-";
 
@@ -65,7 +64,7 @@ impl Store {
         on_damage: impl Fn(ShardId) + Send + Sync + 'static,
     ) -> Result<Self> {
         let store = Self(Arc::new(Shared {
-            load: watch::Sender::new(Load::new(platform.workers.cores())),
+            load: watch::Sender::new(Load::new(platform.workers.cores(), platform.workers.disks())),
             platform,
             compress,
             buffers: Pool::default(),
@@ -340,16 +339,17 @@ impl Store {
         for entry in names.iter().filter_map(|name| v1::parse_file_name(name)) {
             self.bricks.lock().remove(shard, entry);
         }
+        let number = disk.number_of(&folder(shard));
         for name in names {
             let (disk, path) = (disk.clone(), format!("{}/{name}", folder(shard)));
             // A draft may remove itself meanwhile. Any other failure comes again below.
-            drop(workers.disk(share, move || disk.remove_file(&path)).await);
+            drop(workers.disk(number, share, move || disk.remove_file(&path)).await);
             if must_stop() {
                 return Ok(false);
             }
         }
         let disk = disk.clone();
-        workers.disk(share, move || disk.remove_dir(&folder(shard))).await?;
+        workers.disk(number, share, move || disk.remove_dir(&folder(shard))).await?;
         self.forget_names(shard);
         Ok(true)
     }
@@ -400,7 +400,7 @@ pub(crate) fn folder(shard: ShardId) -> String {
     format!("{ROOT}/{}.{}.{}", shard.stage.job, shard.stage.index, shard.index)
 }
 
-fn parse_folder(name: &str) -> Option<ShardId> {
+pub(crate) fn parse_folder(name: &str) -> Option<ShardId> {
     let [job, stage, shard] = name.split('.').collect::<Vec<_>>()[..] else { return None };
     Some(
         StageId { job: JobId(job.parse().ok()?), index: stage.parse().ok()? }

@@ -20,6 +20,8 @@ pub enum Reach {
 /// Where some tiles of an open brick are stored.
 pub struct Stretch {
     pub(crate) files: Vec<Arc<dyn File>>,
+    /// The path of one of the files, which are all on one disk.
+    pub(crate) path: String,
     pub(crate) account: Account,
     pub(crate) tiles: Vec<Extent>,
     pub(crate) bytes: u64,

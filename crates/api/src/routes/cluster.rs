@@ -13,7 +13,7 @@ use crate::{
     Api,
     extract::Query,
     failure::Reply,
-    model::{DeadNode, Health, Node, Racks, Status, Suspicion},
+    model::{DeadNode, FailedDisk, Health, Node, Racks, Status, Suspicion},
     node_url, present,
 };
 
@@ -98,6 +98,9 @@ pub async fn status(State(api): State<Api>, Query(asking): Query<Asking>) -> Rep
         free_bytes: node.free_bytes,
         total_bytes: node.total_bytes,
         oldest_check_seconds: node.oldest_check.map(|age| age.as_secs()),
+        failed_disks: Vec::from_iter(
+            node.failed_disks.into_iter().map(|it| FailedDisk { dir: it.dir, fault: it.fault }),
+        ),
     });
     let dead_nodes = status.dead_nodes.into_iter().map(|node| DeadNode {
         id: node.peer.id.to_string(),

@@ -81,6 +81,7 @@ fn gauge(registry: &mut Registry, name: &str, help: &str, value: u64) {
 fn add_node(registry: &mut Registry, vitals: &Vitals) {
     gauge(registry, "disk_free_bytes", "Free space on its disk", vitals.free_bytes);
     gauge(registry, "disk_size_bytes", "The size of its disk", vitals.total_bytes);
+    add_disks(registry, vitals);
     gauge(registry, "jobs_coordinated", "Jobs that it coordinates now", vitals.jobs_coordinated);
     let total = |counter| vitals.totals.get(counter);
     for (counter, help) in JOB_COUNTS {
@@ -98,6 +99,21 @@ fn add_node(registry: &mut Registry, vitals: &Vitals) {
     registry.register("job_seconds", "The time from submission to end of those jobs", seconds);
 }
 
+fn add_disks(registry: &mut Registry, vitals: &Vitals) {
+    let [failed, free, size] = [(); 3].map(|()| Family::<_, Gauge>::default());
+    for disk in &vitals.disks {
+        // The library writes a label's value as it is.
+        let dir = disk.dir.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
+        let labels = [("dir", dir)];
+        failed.get_or_create(&labels).set(disk.fault.is_some().into());
+        free.get_or_create(&labels).set(disk.space.free as i64);
+        size.get_or_create(&labels).set(disk.space.total as i64);
+    }
+    registry.register("dir_failed", "Whether it goes on without one of its disks", failed);
+    registry.register("dir_free_bytes", "Free space on one of its disks", free);
+    registry.register("dir_size_bytes", "The size of one of its disks", size);
+}
+
 fn add_cluster(registry: &mut Registry, status: &Status) {
     let sum = |of: fn(&NodeStatus) -> u64| status.nodes.iter().map(of).sum();
     let (backlog, data_losses) = (status.backlog, status.data_losses_tolerable);
@@ -108,6 +124,7 @@ fn add_cluster(registry: &mut Registry, status: &Status) {
         ("nodes_alive", "Those known to be able to serve", sum(|node| node.alive.into())),
         ("nodes_dead", "Retired nodes that have not been removed", status.dead_nodes.len() as u64),
         ("nodes_suspect", "Those caught miscalculating", sum(|it| it.suspicion.is_some().into())),
+        ("disks_failed", "Disks that nodes go on without", sum(|it| it.failed_disks.len() as u64)),
         ("losses_tolerable", "More nodes that it can lose and read every array", losses.into()),
         (
             "groups_unavailable",

@@ -14,6 +14,11 @@ impl Catalog {
         Ok(self.0.node.check_disk().await?)
     }
 
+    /// Has the next heartbeat say how much room there is now, and which disks have failed.
+    pub async fn measure_disks(&self) {
+        self.0.node.measure_disks().await;
+    }
+
     /// Writes this node's files of the catalog afresh from memory. That mends any rot in them, which
     /// would otherwise show only at the next start. False if it must be tried again.
     pub async fn rewrite_files(&self) -> bool {

@@ -52,7 +52,7 @@ impl Service {
         let margins = Margins::new(metadata, &liveness, self.link.me.id, missing);
         let node = |id| {
             let health = liveness.health(id);
-            let heartbeat = health.heartbeat.unwrap_or_default();
+            let heartbeat = health.heartbeat.clone().unwrap_or_default();
             NodeStatus {
                 peer: state.peer(id),
                 info: state.node_info(id).clone(),
@@ -68,6 +68,7 @@ impl Service {
                 free_bytes: heartbeat.free_bytes,
                 total_bytes: heartbeat.total_bytes,
                 oldest_check: heartbeat.oldest_check.map(|age| age + health.silence),
+                failed_disks: heartbeat.failed_disks,
             }
         };
         let nodes: Vec<_> = state.active_nodes().map(|(id, _)| node(id)).collect();

@@ -35,7 +35,7 @@ impl Service {
         heartbeat: Heartbeat,
     ) -> Result<HeartbeatReply, Refusal> {
         let is_first = self.liveness.lock().live(node).is_none();
-        self.liveness.lock().hear(node, heartbeat, self.link.config.dead_after);
+        self.liveness.lock().hear(node, &heartbeat, self.link.config.dead_after);
         self.hear_date(node, heartbeat.date_ms);
         // The reply is only a hint, so a recent confirmation that this node leads is enough.
         if self.leased.lock().elapsed() > timeouts::LEADERSHIP_TRUSTED {

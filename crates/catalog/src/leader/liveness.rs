@@ -20,7 +20,7 @@ use crate::{Trouble, timeouts, wire::Heartbeat};
 /// the heartbeat that it prompts.
 const GREETINGS_A_TICK: usize = 32;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub(super) struct Health {
     /// Its last heartbeat to this leader.
     pub heartbeat: Option<Heartbeat>,
@@ -58,7 +58,7 @@ impl Liveness {
         Self { nodes, silent, troubles: BTreeMap::new(), ticks: 0 }
     }
 
-    pub fn hear(&mut self, node: NodeId, heartbeat: Heartbeat, dead_after: Duration) {
+    pub fn hear(&mut self, node: NodeId, heartbeat: &Heartbeat, dead_after: Duration) {
         self.troubles.remove(&node);
         if let Some(trouble) = heartbeat.trouble {
             self.troubles.insert(node, (trouble, self.ticks));
@@ -80,7 +80,7 @@ impl Liveness {
         } else if !self.silent.contains(&node) {
             health.lost = health.lost.saturating_sub(health.silence);
         }
-        (health.heartbeat, health.silence) = (Some(heartbeat), Duration::ZERO);
+        (health.heartbeat, health.silence) = (Some(heartbeat.clone()), Duration::ZERO);
         health.is_stopping = false;
         if heartbeat.seated {
             health.absence = Duration::ZERO;
@@ -172,7 +172,7 @@ impl Liveness {
     }
 
     pub fn health(&self, node: NodeId) -> Health {
-        self.nodes.get(&node).copied().unwrap_or_default()
+        self.nodes.get(&node).cloned().unwrap_or_default()
     }
 
     pub fn silent(&self) -> &BTreeSet<NodeId> {
@@ -202,7 +202,7 @@ impl Liveness {
     }
 
     /// The last heartbeat of a node that this leader has itself heard from lately.
-    pub fn live(&self, node: NodeId) -> Option<Heartbeat> {
-        self.health(node).heartbeat.filter(|_| !self.silent.contains(&node))
+    pub fn live(&self, node: NodeId) -> Option<&Heartbeat> {
+        self.nodes.get(&node)?.heartbeat.as_ref().filter(|_| !self.silent.contains(&node))
     }
 }

@@ -42,7 +42,7 @@ impl Service {
             let gone = state.incarnation(NodeId(id)).is_none();
             let Health { absence, lag, heartbeat, .. } = liveness.health(NodeId(id));
             // A learner that has room may be receiving a large snapshot.
-            let is_learning = !voters.contains(&id) && heartbeat.is_some_and(has_room);
+            let is_learning = !voters.contains(&id) && heartbeat.as_ref().is_some_and(has_room);
             let most_lag = if is_learning { timeouts::SNAPSHOT } else { timeouts::VOTER_LOST };
             id != self.link.me.id.0 && (gone || absence >= timeouts::VOTER_LOST || lag >= most_lag)
         };
@@ -115,7 +115,7 @@ impl Service {
 }
 
 /// Whether a node has room for a log, or has yet to measure its disk.
-pub(super) fn has_room(heartbeat: Heartbeat) -> bool {
+pub(super) fn has_room(heartbeat: &Heartbeat) -> bool {
     heartbeat.total_bytes == 0 || heartbeat.free_bytes >= LEAST_FREE_BYTES
 }
 

@@ -185,4 +185,15 @@ pub struct NodeStatus {
     /// None of its files has gone longer than this since it was written or scrubbed. Unknown until
     /// the leader has heard from it.
     pub oldest_check: Option<Duration>,
+    /// Those of its several disks that it does not use.
+    pub failed_disks: Vec<FailedDisk>,
+}
+
+/// A disk that a node goes on without.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FailedDisk {
+    /// The folder that the node was given.
+    pub dir: String,
+    /// What is wrong with it.
+    pub fault: String,
 }

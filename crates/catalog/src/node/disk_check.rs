@@ -9,14 +9,13 @@ use std::{
     sync::Arc,
 };
 
-use halocline_platform::{Access, Disk};
+use halocline_platform::Disk;
 use tokio::time::{sleep, timeout};
 
 use super::LocalNode;
 use crate::{Trouble, files, timeouts};
 
 const PROBE: &str = "probe";
-const CONTENTS: &[u8] = b"A node writes this file again and again, to test its disk.\n";
 /// A write or a sync may fail now and then on a disk that is still of use.
 const FAILURES_IN_A_ROW: u32 = 3;
 
@@ -63,12 +62,5 @@ fn probe(disk: &dyn Disk) -> io::Result<()> {
     if !disk.list(files::FOLDER)?.iter().any(|name| name == PROBE || name == "identity") {
         return Err(io::Error::new(NotFound, "the node's files have gone from its folder"));
     }
-    let file = files::open(disk, PROBE)?;
-    file.write_at(CONTENTS, 0)?;
-    file.sync()?;
-    let file = disk.open(&format!("{}/{PROBE}", files::FOLDER), Access::Read)?;
-    let mut found = [0; CONTENTS.len()];
-    file.evict()?;
-    file.read_at(&mut found, 0)?;
-    if found == CONTENTS { Ok(()) } else { Err(io::Error::other("it did not keep a write")) }
+    disk.test(&files::path(PROBE))
 }

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use call_back::Callers;
 use fitness::Fitness;
 use halocline_core::{Digest, Error, ErrorKind, Result};
-use halocline_platform::{Platform, Space};
+use halocline_platform::{DiskState, Platform, Space};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, SetOnce, watch},
@@ -25,7 +25,7 @@ use tokio::{
 };
 
 use crate::{
-    Config, Directives, NodeInfo,
+    Config, Directives, FailedDisk, NodeInfo,
     codec::{decode, encode},
     consensus::Seat,
     leader::Leadership,
@@ -71,6 +71,7 @@ pub(crate) struct LocalNode {
     pub shutdown: SetOnce<()>,
     pub leadership: Leadership,
     space: Mutex<Space>,
+    failed_disks: Mutex<Vec<FailedDisk>>,
     volume: u64,
     pub replicator: Mutex<ReplicatorReport>,
     pub fitness: watch::Sender<Fitness>,
@@ -99,6 +100,7 @@ impl LocalNode {
             shutdown: SetOnce::new(),
             leadership: Leadership::default(),
             space: Mutex::default(),
+            failed_disks: Mutex::default(),
             volume,
             replicator: Mutex::default(),
             fitness: watch::Sender::new(Fitness::new()),
@@ -225,7 +227,7 @@ impl LocalNode {
         let (mut limit, mut unanswered) = (timeouts::REQUEST, 0);
         loop {
             let heartbeat = self.heartbeat(unanswered >= MOST_UNANSWERED_HEARTBEATS);
-            let Ok(reply) = self.link.send_heartbeat(heartbeat, limit).await else {
+            let Ok(reply) = self.link.send_heartbeat(heartbeat.clone(), limit).await else {
                 (limit, unanswered) = (timeouts::REQUEST.min(2 * limit), unanswered + 1);
                 continue;
             };
@@ -277,6 +279,7 @@ impl LocalNode {
             free_bytes: space.free,
             total_bytes: space.total,
             volume: self.volume,
+            failed_disks: self.failed_disks.lock().clone(),
             trouble: fitness.trouble(),
             sound_for: fitness.sound_for(),
             cannot_fill: replicator.failed_to_fill.is_some_and(is_recent),
@@ -317,13 +320,19 @@ impl LocalNode {
         }
     }
 
+    /// Finds what heartbeats are to say of the node's disks.
+    pub async fn measure_disks(&self) {
+        let (disk, workers) = (self.link.platform.disk.clone(), &self.link.platform.workers);
+        let (space, states) = workers.io(move || (disk.space(), disk.states())).await;
+        *self.space.lock() = space.unwrap_or_default();
+        let failed = |it: DiskState| Some(FailedDisk { dir: it.dir, fault: it.fault? });
+        *self.failed_disks.lock() = states.into_iter().filter_map(failed).collect();
+    }
+
     /// Does the disk work that a heartbeat must not wait for.
     async fn save_periodically(self: Arc<Self>) {
-        let platform = &self.link.platform;
         loop {
-            let disk = platform.disk.clone();
-            let space = platform.workers.io(move || disk.space()).await;
-            *self.space.lock() = space.unwrap_or_default();
+            self.measure_disks().await;
             timeout(timeouts::SAVE_MEMORY, self.new_voters.notified()).await.ok();
             // If the disk is full, the old file stays, and the next round tries again.
             self.link.save_memory().await.ok();

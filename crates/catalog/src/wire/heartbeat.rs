@@ -5,9 +5,9 @@ use std::time::Duration;
 use halocline_core::{NodeId, Peer};
 use serde::{Deserialize, Serialize};
 
-use crate::{Directives, Trouble, raft::Position, state::RosterUpdate};
+use crate::{Directives, FailedDisk, Trouble, raft::Position, state::RosterUpdate};
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
     /// The stamp of the node's copy of the list of members.
     pub roster_stamp: u64,
@@ -24,6 +24,8 @@ pub(crate) struct Heartbeat {
     pub total_bytes: u64,
     /// Identifies the file system, so that one which several nodes share is counted once.
     pub volume: u64,
+    /// Those of its several disks that it does not use.
+    pub failed_disks: Vec<FailedDisk>,
     /// Why it cannot serve, if it cannot. It then counts as silent.
     pub trouble: Option<Trouble>,
     /// How long it has been running without trouble.

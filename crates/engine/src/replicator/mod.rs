@@ -41,6 +41,7 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 const LEAST_DELETION: Duration = Duration::from_millis(250);
 /// Moves, and repairs that have failed, wait this long for deletion before they go on.
 const DELETION_SLICE: Duration = Duration::from_secs(3);
+const BETWEEN_DISK_CHECKS: Duration = Duration::from_secs(1);
 const IDLE_PASS: Duration = Duration::from_secs(120);
 /// Most passes hear only of what has changed. One this often checks everything.
 const THOROUGH_EVERY: Duration = Duration::from_secs(600);
@@ -99,7 +100,19 @@ impl Replicator {
         tokio::spawn(replicator.clone().give_inventories());
         tokio::spawn(replicator.clone().reconcile_forever());
         tokio::spawn(replicator.clone().scrub());
+        if replicator.local.workers().disks() > 1 {
+            tokio::spawn(replicator.clone().check_disks());
+        }
         replicator
+    }
+
+    async fn check_disks(self) {
+        loop {
+            sleep(BETWEEN_DISK_CHECKS).await;
+            let store = self.local.store.clone();
+            self.local.workers().io(move || store.check_disks()).await;
+            self.local.catalog.measure_disks().await;
+        }
     }
 
     /// Has it look for garbage soon, because work may have been written after its job ended.

@@ -210,6 +210,7 @@ impl Run {
             }
         };
         self.context.progress.note_bricks(shard.index, bricks.len());
+        self.maker.choose_disk(shard, &bricks);
         let at_once = match (self.context.stripes.of(shard.index), self.relay(shard.index)) {
             (Some(plan), Some(Relay::Here(_))) => plan.lanes,
             _ => self.context.local.workers().cores() + 3,

@@ -9,7 +9,8 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use clap::{
-    ArgMatches, Command, builder::Resettable::Reset, error::ErrorKind, parser::ValueSource,
+    Arg, ArgAction, ArgMatches, Command, builder::Resettable::Reset, error::ErrorKind,
+    parser::ValueSource,
 };
 use toml::{Table, Value};
 
@@ -40,19 +41,32 @@ fn flags(path: &Path, node: &Command, typed: &ArgMatches) -> Result<Vec<String>>
         let Some(setting) = known.find(|it| it.get_long() == Some(&key)) else {
             bail!("there is no setting {key:?}; the keys are the flags of `halocline node --help`");
         };
-        let text =
-            text(&value).with_context(|| format!("{key} needs a text, a number or a list"))?;
-        let flag = format!("--{key}={text}");
-        let alone = setting.clone().required(false).group(Reset).requires(Reset);
-        if let Err(wrong) = Command::new("").arg(alone).try_get_matches_from(["", &flag]) {
-            let cause = std::error::Error::source(&wrong).map(ToString::to_string);
-            bail!("{key} cannot be {text:?}: {}", cause.unwrap_or(wrong.kind().to_string()));
-        }
-        if typed.value_source(setting.get_id().as_str()) != Some(ValueSource::CommandLine) {
-            flags.push(flag);
+        // A path may have a comma in it, so each item of such a list is a flag of its own.
+        let is_repeated = matches!(setting.get_action(), ArgAction::Append)
+            && setting.get_value_delimiter().is_none();
+        let values = match value {
+            Value::Array(items) if is_repeated => items,
+            value => vec![value],
+        };
+        for value in values {
+            let flag = flag(setting, &key, &value)?;
+            if typed.value_source(setting.get_id().as_str()) != Some(ValueSource::CommandLine) {
+                flags.push(flag);
+            }
         }
     }
     Ok(flags)
+}
+
+fn flag(setting: &Arg, key: &str, value: &Value) -> Result<String> {
+    let text = text(value).with_context(|| format!("{key} needs a text, a number or a list"))?;
+    let flag = format!("--{key}={text}");
+    let alone = setting.clone().required(false).group(Reset).requires(Reset);
+    if let Err(wrong) = Command::new("").arg(alone).try_get_matches_from(["", &flag]) {
+        let cause = std::error::Error::source(&wrong).map(ToString::to_string);
+        bail!("{key} cannot be {text:?}: {}", cause.unwrap_or(wrong.kind().to_string()));
+    }
+    Ok(flag)
 }
 
 fn text(value: &Value) -> Option<String> {
@@ -98,6 +112,13 @@ mod tests {
         assert_eq!((settings.no_compress, node.join), (Some(true), vec!["z:1".to_owned()]));
         let node = options(EXAMPLE, "").unwrap();
         assert_eq!((node.join.len(), node.rack.as_deref()), (3, Some("a")));
+    }
+
+    #[test]
+    fn a_list_of_folders_is_several_flags() {
+        let file = "secrets = 's'\ndir = ['/a,b', '/c']";
+        assert_eq!(options(file, "").unwrap().dir, ["/a,b", "/c"].map(PathBuf::from));
+        assert_eq!(options(file, "--dir d --dir e").unwrap().dir, ["d", "e"].map(PathBuf::from));
     }
 
     #[test]

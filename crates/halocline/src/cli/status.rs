@@ -102,7 +102,7 @@ fn dead(node: &DeadNode) -> [String; 9] {
     [&node.id, &node.url, rack, &node.release, "dead", "-", "-", "-", ""].map(String::from)
 }
 
-/// What an operator must know about the nodes that cannot serve.
+/// What an operator must know about the nodes and disks that cannot serve.
 fn troubles(status: &Status) -> impl Iterator<Item = String> {
     let listed = status.nodes.iter().map(|node| (&node.url, &node.trouble));
     let all = listed.chain(status.dead_nodes.iter().map(|node| (&node.url, &node.trouble)));
@@ -110,7 +110,12 @@ fn troubles(status: &Status) -> impl Iterator<Item = String> {
         Some(format!("Node {url} is running but cannot serve: {}.", trouble.as_ref()?))
     });
     let needed = status.dead_nodes.iter().filter(|node| node.has_last_copy);
-    causes.chain(needed.map(|node| {
+    let disks = status.nodes.iter().flat_map(|node| {
+        node.failed_disks.iter().map(|disk| {
+            format!("Node {} goes on without its disk {}: {}.", node.url, disk.dir, disk.fault)
+        })
+    });
+    causes.chain(disks).chain(needed.map(|node| {
         format!("Node {} may have the last copy of some data, so keep its disk.", node.url)
     }))
 }

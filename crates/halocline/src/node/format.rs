@@ -89,17 +89,6 @@ impl MarkedFolder {
         Ok(Self { dir: dir.into(), found, is_raised, writing: Mutex::default() })
     }
 
-    /// Writes the marks afresh in each scrub interval, so that a start does not find them rotten.
-    pub async fn scrub(self: Arc<Self>, interval: Duration) {
-        loop {
-            tokio::time::sleep(interval / 2).await;
-            let folder = self.clone();
-            if let Ok(Err(cause)) = tokio::task::spawn_blocking(move || folder.renew()).await {
-                tracing::warn!("the scrub could not write {FILE} afresh: {cause}");
-            }
-        }
-    }
-
     fn renew(&self) -> io::Result<()> {
         let _turn = self.writing.lock();
         // A folder that has no marks is no longer this node's.
@@ -107,6 +96,55 @@ impl MarkedFolder {
         let raised = Marks::new(FORMATS);
         let marks = if self.is_raised() { &raised } else { &self.found };
         marks.write(&self.dir)
+    }
+}
+
+/// All of a node's folders.
+#[derive(Debug, Default)]
+pub(super) struct MarkedFolders(Vec<MarkedFolder>);
+
+impl MarkedFolders {
+    pub fn add(&mut self, folder: MarkedFolder) {
+        self.0.push(folder);
+    }
+
+    /// Gives a folder that was added the marks of the others, since it has a copy of their catalog.
+    pub fn level(self) -> io::Result<Self> {
+        if self.is_raised() && !self.0.iter().all(MarkedFolder::is_raised) {
+            self.raise()?;
+        }
+        Ok(self)
+    }
+
+    /// Writes the marks afresh in each scrub interval, so that a start does not find them rotten.
+    pub async fn scrub(self: Arc<Self>, interval: Duration) {
+        loop {
+            tokio::time::sleep(interval / 2).await;
+            let folders = self.clone();
+            let renew = move || folders.on_all(MarkedFolder::renew);
+            if let Ok(Err(cause)) = tokio::task::spawn_blocking(renew).await {
+                tracing::warn!("the scrub could not write {FILE} afresh: {cause}");
+            }
+        }
+    }
+
+    /// It is enough that one succeeds, since the others may be on disks that have failed.
+    fn on_all(&self, write: fn(&MarkedFolder) -> io::Result<()>) -> io::Result<()> {
+        self.0.iter().map(write).reduce(io::Result::or).unwrap_or(Ok(()))
+    }
+}
+
+impl FormatMark for MarkedFolders {
+    fn catalog_format(&self) -> u32 {
+        self.0.iter().map(MarkedFolder::catalog_format).max().unwrap_or(1)
+    }
+
+    fn is_raised(&self) -> bool {
+        self.0.iter().any(MarkedFolder::is_raised)
+    }
+
+    fn raise(&self) -> io::Result<()> {
+        self.on_all(MarkedFolder::raise)
     }
 }
 

@@ -42,10 +42,10 @@ pub struct Options {
     /// A TOML file whose keys are the names of these flags. A flag overrides it
     #[arg(long, value_name = "FILE")]
     pub config: Option<PathBuf>,
-    /// The folder for this node's data, and nothing else
+    /// A folder for this node's data, and nothing else. Give one on each disk
     // Clap learns from this group that the options were given, and leaves it empty by itself.
-    #[arg(long, group = "Options")]
-    pub dir: PathBuf,
+    #[arg(long, group = "Options", required = true)]
+    pub dir: Vec<PathBuf>,
     /// A copy of the folder that `halocline init` made
     #[arg(long, value_name = "DIR")]
     pub secrets: PathBuf,
@@ -108,20 +108,33 @@ async fn serve(options: &Options, threads: usize, started: &OnceCell<Catalog>) -
     let (mut catalog, engine) = (options.catalog(&secrets)?, options.engine(threads));
     let plain_http = options.settings.allows_plain_http()?;
     let transport = Transport::new(&secrets, &catalog.advertise, options.settings.certificate()?)?;
-    let platform = halocline_platform::real::platform(&options.dir, threads, transport.clone())?;
-    let folder = Arc::new(format::MarkedFolder::open(&options.dir)?);
-    catalog.format_mark = folder.clone();
-    keep_private(&options.dir);
-    origin::check(&options.dir)?;
+    let mut folders = format::MarkedFolders::default();
+    let prepare = |dir: &Path| match prepare(dir) {
+        Ok(folder) => {
+            folders.add(folder);
+            Ok(Ok(()))
+        }
+        Err(cause) if options.dir.len() > 1 && cause.is::<io::Error>() => {
+            Ok(Err(io::Error::other(format!("{cause:#}"))))
+        }
+        Err(refusal) => Err(refusal),
+    };
+    let platform =
+        halocline_platform::real::platform(&options.dir, threads, transport.clone(), prepare)?;
+    let folders = Arc::new(folders.level()?);
+    catalog.format_mark = folders.clone();
     let socket = listen(&options.listen).await.with_context(|| {
         format!("cannot listen on {}; stop what is using it, or choose another", options.listen)
     })?;
     let locations = options.settings.locations.as_deref().map(Locations::load).transpose()?;
     let gateway = Gateway::new(&locations.unwrap_or_default(), threads)?;
-    tokio::spawn(folder.scrub(engine.scrub_interval));
+    tokio::spawn(folders.scrub(engine.scrub_interval));
     let engine = Engine::start(platform, Arc::new(gateway.clone()), catalog, engine).await?;
     let clients = transport.serve(socket, Arc::new(engine.clone()));
-    let (dir, simd) = (options.dir.display(), halocline_kernels::Width::current());
+    let (dir, simd) = (
+        crate::output::join(options.dir.iter().map(|it| it.display()), ", "),
+        halocline_kernels::Width::current(),
+    );
     tracing::info!(release = version(), listen = options.listen, %dir, threads, ?simd, "node started");
     tokio::spawn(idle::watch(engine.clone()));
     let catalog = started.get_or_init(|| engine.catalog().clone());
@@ -130,7 +143,8 @@ async fn serve(options: &Options, threads: usize, started: &OnceCell<Catalog>) -
         served = halocline_api::serve(engine, gateway, secrets, rate, plain_http, clients) => Ok(served?),
         refusal = catalog.refused() => {
             if refusal.kind == ErrorKind::Gone {
-                fs::write(options.dir.join(REMOVED), &refusal.message)?;
+                let mark = |dir: &PathBuf| fs::write(dir.join(REMOVED), &refusal.message);
+                options.dir.iter().map(mark).reduce(io::Result::or).transpose()?;
             }
             Err(refusal.into())
         }
@@ -189,6 +203,14 @@ impl Options {
             ..default
         }
     }
+}
+
+/// Checks what a locked folder holds, before the node uses it.
+fn prepare(dir: &Path) -> Result<format::MarkedFolder> {
+    let folder = format::MarkedFolder::open(dir)?;
+    keep_private(dir);
+    origin::check(dir)?;
+    Ok(folder)
 }
 
 /// Closes the data folder to the machine's other users, who could otherwise read every array with no

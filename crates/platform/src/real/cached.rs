@@ -14,6 +14,7 @@ pub(super) struct Cached {
     pub file: fs::File,
     pub path: PathBuf,
     pub workers: Arc<Threads>,
+    pub disk: usize,
 }
 
 /// One page in so many bytes is looked for in the cache. No page is larger.
@@ -56,7 +57,7 @@ impl File for Cached {
             Ok(())
         };
         // It is only a hint, so a failure does not matter.
-        self.workers.read_ahead(Priority::Large, Box::new(move || drop(load())));
+        self.workers.read_ahead(self.disk, Priority::Large, Box::new(move || drop(load())));
         true
     }
 

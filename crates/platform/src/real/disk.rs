@@ -1,7 +1,7 @@
 //! A locked folder on a real file system.
 
 use std::{
-    fs::{self, DirBuilder, OpenOptions, TryLockError},
+    fs::{self, DirBuilder, OpenOptions},
     io::{self, ErrorKind},
     os::unix::fs::{DirBuilderExt, FileExt, MetadataExt},
     path::{Path, PathBuf},
@@ -9,14 +9,12 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use halocline_core::{Result, error};
-
 use super::{cached::Cached, stream::Stream, workers::Threads};
 use crate::{Access, Disk, File, Space, Stat};
 
 /// A folder that no other node is using.
 pub(super) struct Locked {
-    pub root: PathBuf,
+    root: PathBuf,
     /// The folder itself, which holds the lock.
     handle: fs::File,
     /// Its device and number.
@@ -28,24 +26,13 @@ struct Folder {
     handle: fs::File,
     inode: (u64, u64),
     workers: Arc<Threads>,
+    /// Its place among the node's disks.
+    number: usize,
 }
 
 impl Locked {
-    pub fn new(dir: &Path) -> Result<Self> {
-        let name = dir.display();
-        let unusable = |cause| error!(Invalid, "cannot use {name} as a data folder: {cause}");
-        let folder = Self::create(dir).map_err(unusable)?;
-        match folder.handle.try_lock() {
-            Ok(()) => Ok(folder),
-            Err(TryLockError::Error(cause)) => Err(unusable(cause)),
-            Err(TryLockError::WouldBlock) => Err(error!(
-                Conflict,
-                "another node is using the data folder {name}; stop it, or choose another folder"
-            )),
-        }
-    }
-
-    fn create(dir: &Path) -> io::Result<Self> {
+    /// Makes the folder if need be. It fails with [`ErrorKind::WouldBlock`] if another node has it.
+    pub fn new(dir: &Path) -> io::Result<Self> {
         let root = std::path::absolute(dir)?;
         let missing = root.ancestors().take_while(|dir| !dir.exists()).count();
         DirBuilder::new().recursive(true).mode(0o700).create(&root)?;
@@ -53,12 +40,13 @@ impl Locked {
             fs::File::open(parent)?.sync_all()?;
         }
         let handle = fs::File::open(&root)?;
+        handle.try_lock()?;
         let locked = handle.metadata()?;
         Ok(Self { handle, root, inode: (locked.dev(), locked.ino()) })
     }
 
-    pub fn disk(self, workers: Arc<Threads>) -> impl Disk {
-        Folder { root: self.root, handle: self.handle, inode: self.inode, workers }
+    pub fn disk(self, workers: Arc<Threads>, number: usize) -> impl Disk {
+        Folder { root: self.root, handle: self.handle, inode: self.inode, workers, number }
     }
 }
 
@@ -105,12 +93,21 @@ impl Disk for Folder {
         let (path, writes) = (self.path(path)?, access.writes());
         let open = || OpenOptions::new().read(true).write(writes).create(writes).open(&path);
         Ok(match access {
-            Access::Read => Arc::new(Cached { file: open()?, path, workers: self.workers.clone() }),
+            Access::Read => Arc::new(Cached {
+                file: open()?,
+                path,
+                workers: self.workers.clone(),
+                disk: self.number,
+            }),
             Access::Write => Arc::new(open()?),
             Access::Direct | Access::DirectRead => Arc::new(direct(open()?)?),
-            Access::Stream(priority) => {
-                Arc::new(Stream::new(open()?, direct(open()?)?, self.workers.clone(), priority))
-            }
+            Access::Stream(priority) => Arc::new(Stream::new(
+                open()?,
+                direct(open()?)?,
+                self.workers.clone(),
+                self.number,
+                priority,
+            )),
         })
     }
 

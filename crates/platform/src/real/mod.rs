@@ -4,37 +4,56 @@ mod aborts;
 mod cached;
 mod disk;
 mod fair;
+mod folders;
 pub(crate) mod pieces;
 mod stream;
 mod windows;
 mod workers;
 
 use std::{
-    path::Path,
+    io,
+    path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use halocline_core::{JobId, Result};
+use halocline_core::{Error, JobId, Result};
 use nix::sys::{
     resource::{UsageWho, getrusage},
     time::TimeValLike,
 };
 
-use crate::{Host, Network, Platform, Usage, named::NamedDisk};
+use crate::{Host, Network, Platform, Usage, disks};
 
 /// The unit in which Linux counts a process's reads from disk.
 const SECTOR_BYTES: u64 = 512;
 
-/// The platform of a node that keeps its data in `dir` and computes on `threads` threads.
+/// The platform of a node that keeps its data in `dirs` and computes on `threads` threads.
 ///
-/// The folder is made if need be, and stays locked against other nodes while its disk is in use.
-pub fn platform(dir: &Path, threads: usize, network: Arc<dyn Network>) -> Result<Platform> {
-    let folder = disk::Locked::new(dir)?;
-    let workers = Arc::new(workers::Threads::new(threads, windows::Windows::new(&folder.root)?));
+/// The folders are made if need be, and stay locked against other nodes while the disk is in use.
+/// `prepare` sees each before anything is written to it. It may refuse the start, or find that this
+/// one folder has failed.
+pub fn platform<E: From<Error>>(
+    dirs: &[PathBuf],
+    threads: usize,
+    network: Arc<dyn Network>,
+    mut prepare: impl FnMut(&Path) -> Result<io::Result<()>, E>,
+) -> Result<Platform, E> {
+    let workers = Arc::new(workers::Threads::new(threads, dirs.len()));
+    let mut given = folders::lock(dirs, &workers)?;
+    for (it, dir) in given.iter_mut().zip(dirs).filter(|(it, _)| it.disk.is_ok()) {
+        if let Err(cause) = prepare(dir)? {
+            it.disk = Err(cause.to_string());
+        }
+    }
+    let first = given.iter().position(|it| it.disk.is_ok());
+    let first = &dirs[first.ok_or_else(|| disks::none_usable(&given))?];
+    let first = std::path::absolute(first).map_err(Error::from)?;
+    workers.keep_windows_at(&first).map_err(Error::from)?;
+    let host = Arc::new(System(aborts::Aborts::watch(&first).map_err(Error::from)?));
     Ok(Platform {
-        host: Arc::new(System(aborts::Aborts::watch(&folder.root)?)),
-        disk: Arc::new(NamedDisk(Arc::new(folder.disk(workers.clone())), workers.meter.clone())),
+        disk: disks::join(given, &*host, folders::together)?,
+        host,
         disk_meter: workers.meter.clone(),
         network,
         workers,

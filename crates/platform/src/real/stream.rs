@@ -32,6 +32,7 @@ pub(super) struct Stream {
     cached: fs::File,
     direct: Arc<fs::File>,
     workers: Arc<Threads>,
+    disk: usize,
     priority: Priority,
     /// The prefetched blocks, each with the number of its bytes that the reader has yet to take.
     blocks: Mutex<VecDeque<(Arc<Block>, u64)>>,
@@ -42,9 +43,10 @@ impl Stream {
         cached: fs::File,
         direct: fs::File,
         workers: Arc<Threads>,
+        disk: usize,
         priority: Priority,
     ) -> Self {
-        Self { cached, direct: Arc::new(direct), workers, priority, blocks: Mutex::default() }
+        Self { cached, direct: Arc::new(direct), workers, disk, priority, blocks: Mutex::default() }
     }
 
     fn take(&self, wanted: Range<u64>) -> Option<Arc<Block>> {
@@ -104,7 +106,7 @@ impl File for Stream {
         let read = Box::new(move || {
             block.bytes.get_or_init(|| read_aligned(&file, &block.range).ok());
         });
-        self.workers.read_ahead(self.priority, read);
+        self.workers.read_ahead(self.disk, self.priority, read);
     }
 
     fn stat(&self) -> io::Result<Stat> {
@@ -135,7 +137,6 @@ impl File for Stream {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::real::windows::Windows;
 
     /// Two files stand for what the page cache has of one, and what the disk has.
     #[test]
@@ -146,8 +147,10 @@ mod tests {
                 fs::write(dir.path().join(name), bytes).unwrap();
                 fs::File::open(dir.path().join(name)).unwrap()
             });
-        let workers = Arc::new(Threads::new(1, Windows::new(dir.path()).unwrap()));
-        let (stream, mut found) = (Stream::new(cached, direct, workers, Priority::Large), [0; 5]);
+        let workers = Arc::new(Threads::new(1, 1));
+        workers.keep_windows_at(dir.path()).unwrap();
+        let (stream, mut found) =
+            (Stream::new(cached, direct, workers, 0, Priority::Large), [0; 5]);
         stream.read_at(&mut found, 0).unwrap();
         assert_eq!(&found, b"wrong");
         stream.prefetch(5..10);

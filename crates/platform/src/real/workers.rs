@@ -4,7 +4,8 @@
 
 use std::{
     io,
-    sync::Arc,
+    path::Path,
+    sync::{Arc, OnceLock},
     thread,
     time::{Duration, Instant},
 };
@@ -29,6 +30,14 @@ pub(super) struct Threads {
     /// others, and gives them about three quarters of a contended core.
     small: Arc<Pool>,
     io: Arc<Pool>,
+    disks: Vec<DiskThreads>,
+    /// Set once a folder has been locked, before any task runs.
+    windows: OnceLock<Arc<Windows>>,
+    pub meter: DiskMeter,
+}
+
+/// The threads of one disk, so that a slow disk holds up no other.
+struct DiskThreads {
     /// Writes and deletes for large work.
     bulk: Arc<Pool>,
     /// Reads ahead for large work.
@@ -37,53 +46,63 @@ pub(super) struct Threads {
     medium: Arc<Pool>,
     /// For large work, and for medium jobs.
     lanes: [Arc<Lanes>; 2],
-    windows: Arc<Windows>,
-    pub meter: DiskMeter,
 }
 
 impl Threads {
-    pub fn new(cores: usize, windows: Windows) -> Self {
+    pub fn new(cores: usize, disks: usize) -> Self {
         // Only Linux gives each thread a priority of its own.
         let base = rustix::process::getpriority_process(None).ok();
         let niceness = base.filter(|_| cfg!(target_os = "linux")).map(|base| base + NICENESS);
         // Enough to keep a disk busy, and few enough that its queue soon drains.
         let writes = (cores / 4).clamp(2, 8);
+        let disk = |_| DiskThreads {
+            bulk: Pool::new("bulk", writes, None),
+            ahead: Pool::new("ahead", 3 * writes, None),
+            medium: Pool::new("medium", 4 * writes, None),
+            lanes: [(); 2].map(|()| Arc::new(Lanes::new(writes / 2))),
+        };
         Self {
             compute: Pool::new("compute", cores.max(1), niceness),
             small: Pool::new("small", cores.max(1), None),
             // A machine may run a thousand small nodes, and allow 32,768 threads in all.
             io: Pool::new("io", (8 * cores).clamp(12, 128), None),
-            bulk: Pool::new("bulk", writes, None),
-            ahead: Pool::new("ahead", 3 * writes, None),
-            medium: Pool::new("medium", 4 * writes, None),
-            lanes: [(); 2].map(|()| Arc::new(Lanes::new(writes / 2))),
-            windows: Arc::new(windows),
+            disks: (0..disks).map(disk).collect(),
+            windows: OnceLock::new(),
             meter: DiskMeter::default(),
         }
     }
 
+    /// Keeps its priority windows beside this folder. They pause large work on all its disks.
+    pub fn keep_windows_at(&self, folder: &Path) -> io::Result<()> {
+        Windows::new(folder).map(|windows| drop(self.windows.set(windows.into())))
+    }
+
+    fn windows(&self) -> &Arc<Windows> {
+        self.windows.get().expect("a platform has a folder")
+    }
+
     /// Queues a read of bytes that a job will soon need.
-    pub fn read_ahead(&self, priority: Priority, read: Task) {
+    pub fn read_ahead(&self, disk: usize, priority: Priority, read: Task) {
         let meter = self.meter.clone();
         // Its bytes are counted when the reader takes them.
         let timed = move || {
             let _call = meter.call(0);
             read();
         };
-        self.spawn_at_disk(&self.ahead, IO_SHARE.with(priority), Box::new(timed));
+        self.spawn_at_disk(disk, &self.disks[disk].ahead, IO_SHARE.with(priority), Box::new(timed));
     }
 
     /// Starts a small job's disk task at once. Any other queues in `pool`, and gives way to windows.
-    fn spawn_at_disk(&self, pool: &Arc<Pool>, share: Share, task: Task) {
+    fn spawn_at_disk(&self, disk: usize, pool: &Arc<Pool>, share: Share, task: Task) {
         if share.priority.is_small() {
             return self.spawn_io(task);
         }
-        let (windows, is_medium) = (self.windows.clone(), share.priority.is_medium());
+        let (windows, is_medium) = (self.windows().clone(), share.priority.is_medium());
         if is_medium {
             windows.expect_medium_task();
         }
-        let lanes = self.lanes[usize::from(is_medium)].clone();
-        let pool = if is_medium { &self.medium } else { pool };
+        let lanes = self.disks[disk].lanes[usize::from(is_medium)].clone();
+        let pool = if is_medium { &self.disks[disk].medium } else { pool };
         pool.spawn(share, Box::new(move || windows.run_disk_task(share.priority, &lanes, task)));
     }
 
@@ -105,6 +124,10 @@ impl Workers for Threads {
         self.compute.most
     }
 
+    fn disks(&self) -> usize {
+        self.disks.len()
+    }
+
     fn spawn_compute(&self, share: Share, task: Task) {
         let pool = if share.priority.is_small() { &self.small } else { &self.compute };
         pool.spawn(share, task);
@@ -114,28 +137,28 @@ impl Workers for Threads {
         self.io.spawn(IO_SHARE, task);
     }
 
-    fn spawn_disk(&self, share: Share, task: Task) {
-        self.spawn_at_disk(&self.bulk, share, task);
+    fn spawn_disk(&self, disk: usize, share: Share, task: Task) {
+        self.spawn_at_disk(disk, &self.disks[disk].bulk, share, task);
     }
 
-    fn spawn_read(&self, share: Share, task: Task) {
-        self.spawn_at_disk(&self.ahead, share, task);
+    fn spawn_read(&self, disk: usize, share: Share, task: Task) {
+        self.spawn_at_disk(disk, &self.disks[disk].ahead, share, task);
     }
 
     fn reads(&self) -> usize {
-        self.ahead.most
+        self.disks.iter().map(|disk| disk.ahead.most).sum()
     }
 
     fn open_window(&self) -> PriorityWindow {
-        Box::new(self.windows.open().ok())
+        Box::new(self.windows().open().ok())
     }
 
     fn since_window(&self) -> Duration {
-        self.windows.since_last()
+        self.windows().since_last()
     }
 
     fn disk_task_time(&self) -> Duration {
-        self.windows.disk_task_time()
+        self.windows().disk_task_time()
     }
 }
 
@@ -224,8 +247,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_task_that_waits_for_the_disk_does_not_hold_the_only_core() {
-        let dir = tempfile::tempdir().unwrap();
-        let threads = Arc::new(Threads::new(1, Windows::new(dir.path()).unwrap()));
+        let threads = Arc::new(Threads::new(1, 1));
         let (workers, (sender, receiver)) = (threads.clone() as Arc<dyn Workers>, mpsc::channel());
         let waiting = workers.compute(IO_SHARE, move || threads.lend_core(|| receiver.recv()));
         workers.compute(IO_SHARE, move || sender.send(7)).await.unwrap();
@@ -234,9 +256,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_small_job_does_not_wait_for_a_large_ones_turn_to_end() {
-        let dir = tempfile::tempdir().unwrap();
-        let workers: Arc<dyn Workers> =
-            Arc::new(Threads::new(1, Windows::new(dir.path()).unwrap()));
+        let workers: Arc<dyn Workers> = Arc::new(Threads::new(1, 1));
         let (sender, receiver) = mpsc::channel();
         let large = workers.compute(IO_SHARE, move || receiver.recv());
         workers.compute(IO_SHARE.with(Priority::Small), move || sender.send(7)).await.unwrap();

@@ -33,6 +33,8 @@ struct State {
     generation: u64,
     /// How many more calls succeed before the mounts die.
     calls_left: Option<u64>,
+    is_broken: bool,
+    device: u64,
 }
 
 impl State {
@@ -67,8 +69,21 @@ pub struct Drive(Arc<Mutex<State>>);
 impl Drive {
     /// An empty drive.
     pub fn new(seed: u64) -> Self {
+        Self::numbered(seed, 0)
+    }
+
+    /// One of a machine's drives.
+    pub(super) fn numbered(seed: u64, device: u64) -> Self {
         let (tree, faults, rng) = (Snapshot::empty(), DiskFaults::default(), Rng::with_seed(seed));
-        Self(Arc::new(Mutex::new(State { tree, faults, rng, generation: 0, calls_left: None })))
+        Self(Arc::new(Mutex::new(State {
+            tree,
+            faults,
+            rng,
+            generation: 0,
+            calls_left: None,
+            is_broken: false,
+            device,
+        })))
     }
 
     /// The drive as a node sees it, until the next unmount, power cut, rollback or erasure.
@@ -119,6 +134,11 @@ impl Drive {
         self.roll_back(Snapshot::empty());
     }
 
+    /// Makes every call fail, or lets them work again.
+    pub fn set_broken(&self, is_broken: bool) {
+        self.0.lock().is_broken = is_broken;
+    }
+
     /// Changes how the drive misbehaves.
     pub fn set_faults(&self, faults: DiskFaults) {
         self.0.lock().faults = faults;
@@ -156,6 +176,9 @@ impl Mount {
         let mut state = self.drive.0.lock();
         if state.generation != self.generation || state.calls_left == Some(0) {
             return Err(io::Error::other("the simulated drive is no longer mounted"));
+        }
+        if state.is_broken {
+            return Err(io::Error::other("the simulated drive is broken"));
         }
         state.calls_left = state.calls_left.map(|calls| calls - 1);
         Ok(state)
@@ -242,7 +265,7 @@ impl Disk for Mount {
     }
 
     fn device(&self) -> io::Result<u64> {
-        Ok(0)
+        Ok(self.drive.0.lock().device)
     }
 
     fn space(&self) -> io::Result<Space> {

@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use halocline_core::Result;
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::watch, time::Instant};
 use tokio_util::sync::CancellationToken;
@@ -15,14 +16,18 @@ use super::{
     network::{Endpoint, Port},
     workers::SimWorkers,
 };
-use crate::{DiskMeter, Handler, Platform};
+use crate::{
+    Disk, DiskMeter, Handler, Platform,
+    disks::{self, Given},
+    named::NamedDisk,
+};
 
 /// A handle on a simulated machine.
 #[derive(Clone)]
 pub struct Machine {
     net: Net,
     addr: Arc<str>,
-    drive: Drive,
+    drives: Vec<Drive>,
     hardware: Arc<Mutex<Hardware>>,
     first_boot: Arc<OnceLock<Instant>>,
     /// Cancelled when the current boot ends.
@@ -39,7 +44,7 @@ impl Machine {
         Self {
             net: net.clone(),
             addr: addr.into(),
-            drive: Drive::new(rng.u64(..)),
+            drives: vec![Drive::new(rng.u64(..))],
             hardware: Arc::new(Mutex::new(Hardware { rng, skew_ms: 0, hook: None, flaw: None })),
             first_boot: Arc::default(),
             life: Arc::default(),
@@ -70,18 +75,36 @@ impl Machine {
         &self.addr
     }
 
-    /// Its drive.
+    /// Gives it this many drives in all.
+    pub fn with_drives(mut self, count: usize) -> Self {
+        let more = self.drives.len() as u64..count as u64;
+        self.drives.extend(more.map(|it| Drive::numbered(self.hardware.lock().rng.u64(..), it)));
+        self
+    }
+
+    /// Its first drive.
     pub fn drive(&self) -> &Drive {
-        &self.drive
+        &self.drives[0]
+    }
+
+    /// All its drives.
+    pub fn drives(&self) -> &[Drive] {
+        &self.drives
+    }
+
+    /// Every file's path and size, on all its drives.
+    pub fn files(&self) -> Vec<(String, u64)> {
+        self.drives.iter().flat_map(Drive::files).collect()
     }
 
     /// Ends any node that is running, and gives the platform for a new one.
     pub fn boot(&self) -> Platform {
-        self.boot_at(self.first_boot.get_or_init(Instant::now).elapsed())
+        self.boot_at(self.first_boot.get_or_init(Instant::now).elapsed()).expect("a drive works")
     }
 
     /// Boots on a runtime of its own, which must be told how long the simulation has run.
-    pub fn boot_at(&self, time: Duration) -> Platform {
+    /// It fails if it has several drives, and cannot use them.
+    pub fn boot_at(&self, time: Duration) -> Result<Platform> {
         self.crash();
         let life = CancellationToken::new();
         *self.life.lock() = life.clone();
@@ -90,12 +113,9 @@ impl Machine {
         let (net, addr) = (self.net.clone(), self.addr.clone());
         let host = Arc::new(SimHost { hardware, booted, booted_after: time, life: life.clone() });
         let disk_meter = DiskMeter::default();
-        Platform {
-            host: host.clone(),
-            disk: Arc::new(crate::named::NamedDisk(
-                self.drive.mount_on(Some(host)),
-                disk_meter.clone(),
-            )),
+        Ok(Platform {
+            disk: self.mount(&host, &disk_meter)?,
+            host,
             disk_meter: disk_meter.clone(),
             network: Arc::new(Endpoint { net, addr, life: life.clone() }),
             workers: Arc::new(SimWorkers {
@@ -103,11 +123,28 @@ impl Machine {
                 delay: self.work_delay,
                 disk_time: self.disk_time.clone(),
                 disk_meter,
-                disk_free_at: Mutex::new(booted),
+                disk_free_at: Mutex::new(vec![booted; self.drives.len()]),
                 life,
                 is_stalled: self.is_stalled.subscribe(),
             }),
+        })
+    }
+
+    /// Mounts its drives, in another order each time.
+    fn mount(&self, host: &Arc<SimHost>, meter: &DiskMeter) -> Result<Arc<dyn Disk>> {
+        let mount = |drive: &Drive| -> Arc<dyn Disk> {
+            Arc::new(NamedDisk(drive.mount_on(Some(host.clone())), meter.clone()))
+        };
+        if let [only] = &self.drives[..] {
+            return Ok(mount(only));
         }
+        let give = |(number, drive)| {
+            let name = format!("/disk{number}");
+            Given { mount: name.clone(), name, disk: Ok(mount(drive)) }
+        };
+        let mut given = Vec::from_iter(self.drives.iter().enumerate().map(give));
+        self.hardware.lock().rng.shuffle(&mut given);
+        disks::join(given, &**host, |calls| calls.iter().map(|call| call()).collect())
     }
 
     /// Answers calls on the current runtime, until this boot ends.
@@ -122,14 +159,14 @@ impl Machine {
     /// Kills the process. Calls are refused, and unsynced writes survive for now.
     pub fn crash(&self) {
         self.life.lock().cancel();
-        self.drive.unmount();
+        self.drives.iter().for_each(Drive::unmount);
         self.net.set_port(&self.addr, None);
     }
 
     /// Cuts the power. Calls get no answer, and unsynced writes may be lost or torn.
     pub fn power_cut(&self) {
         self.crash();
-        self.drive.power_cut();
+        self.drives.iter().for_each(Drive::power_cut);
         self.net.set_port(&self.addr, Some(Port::Silent));
     }
 

@@ -14,9 +14,9 @@ pub(super) struct SimWorkers {
     pub rng: Mutex<Rng>,
     /// The longest that a task waits. With none, it runs inline.
     pub delay: Option<Duration>,
-    /// How long each of the disk's tasks takes, and when it will have done those that it has.
+    /// How long each of a disk's tasks takes, and when each disk will have done those that it has.
     pub disk_time: Arc<Mutex<Duration>>,
-    pub disk_free_at: Mutex<Instant>,
+    pub disk_free_at: Mutex<Vec<Instant>>,
     pub disk_meter: DiskMeter,
     pub life: CancellationToken,
     /// While this is true, no task begins.
@@ -28,23 +28,27 @@ impl Workers for SimWorkers {
         2
     }
 
+    fn disks(&self) -> usize {
+        self.disk_free_at.lock().len()
+    }
+
     fn spawn_compute(&self, _: Share, task: Task) {
         self.spawn_io(task);
     }
 
-    fn spawn_disk(&self, _: Share, task: Task) {
+    fn spawn_disk(&self, disk: usize, _: Share, task: Task) {
         let now = Instant::now();
-        let done_at = now.max(*self.disk_free_at.lock()) + *self.disk_time.lock();
-        *self.disk_free_at.lock() = done_at;
+        let done_at = now.max(self.disk_free_at.lock()[disk]) + *self.disk_time.lock();
+        self.disk_free_at.lock()[disk] = done_at;
         self.spawn_after(done_at - now, task);
     }
 
-    fn spawn_read(&self, share: Share, task: Task) {
-        self.spawn_disk(share, task);
+    fn spawn_read(&self, disk: usize, share: Share, task: Task) {
+        self.spawn_disk(disk, share, task);
     }
 
     fn reads(&self) -> usize {
-        6
+        6 * self.disks()
     }
 
     fn open_window(&self) -> PriorityWindow {

@@ -117,6 +117,18 @@ pub struct Node {
     /// None of its files has gone longer than this since it was written or scrubbed. Unknown until
     /// the leader has heard from it.
     pub oldest_check_seconds: Option<u64>,
+    /// Those of its several disks that it goes on without.
+    #[serde(default)]
+    pub failed_disks: Vec<FailedDisk>,
+}
+
+/// One of a node's disks that has failed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FailedDisk {
+    /// The folder that the node was given on it.
+    pub dir: String,
+    /// What is wrong with it.
+    pub fault: String,
 }
 
 /// A node that was silent for so long that others were given its data.

@@ -21,6 +21,7 @@ mod retries;
 mod rims;
 mod rot;
 mod seals;
+mod several_disks;
 mod sharing;
 mod space;
 mod stages;

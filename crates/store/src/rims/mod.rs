@@ -89,6 +89,11 @@ impl StoredRim {
         self.find(name)?.1.bytes.as_ref().map(|bytes| bytes.end - bytes.start)
     }
 
+    /// The shard whose folder has its files. None if it is the default one.
+    pub fn shard(&self) -> Option<ShardId> {
+        self.files.first().map(|file| file.shard)
+    }
+
     /// Whether it has the cells of any slice.
     pub fn has_cells(&self) -> bool {
         self.files.iter().any(|file| file.listing.counts().0 > 0)
@@ -96,7 +101,13 @@ impl StoredRim {
 
     /// Opens the files that have the cells of some slices, for [`Store::read_stretch`]. It blocks.
     pub fn stretch(&self, store: &Store, names: &[SliceName], account: Account) -> Result<Stretch> {
-        let mut stretch = Stretch { files: Vec::new(), account, tiles: Vec::new(), bytes: 0 };
+        let mut stretch = Stretch {
+            files: Vec::new(),
+            path: String::new(),
+            account,
+            tiles: Vec::new(),
+            bytes: 0,
+        };
         let mut opened = BTreeMap::new();
         for name in names {
             let Some((from, Place { bytes: Some(bytes), .. })) = self.find(name) else {
@@ -106,6 +117,7 @@ impl StoredRim {
             if file == stretch.files.len() {
                 let path = path(from.shard, from.id);
                 stretch.files.push(store.platform.disk.open(&path, Access::Read)?);
+                stretch.path = path;
             }
             stretch.bytes += bytes.end - bytes.start;
             stretch.tiles.push(Extent { file, bytes: bytes.clone() });
@@ -184,7 +196,7 @@ impl Store {
         if fits(bytes.len() + slices.values().map(|it| it.encoded.len()).sum::<usize>()) {
             slices.values().for_each(|slice| bytes.extend_from_slice(&slice.encoded));
         }
-        if !fits(bytes.len()) || !disk.space().is_ok_and(has_room) {
+        if !fits(bytes.len()) || !disk.space_at(&folder(shard)).is_ok_and(has_room) {
             return;
         }
         let draft = self.draft_path(shard);

@@ -305,6 +305,7 @@ impl Reads {
 
 fn status(state: &State) -> Status {
     let node = NodeStatus {
+        failed_disks: vec![crate::FailedDisk { dir: "/b".into(), fault: "broken".into() }],
         peer: state.peer(NODE),
         info: state.node_info(NODE).clone(),
         alive: true,

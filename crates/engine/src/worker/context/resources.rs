@@ -14,6 +14,9 @@ use crate::{
     wire::{RunId, Spec, StripePlan},
 };
 
+/// The further turns of each kind that keep a further disk busy.
+const TURNS_A_DISK: usize = 3;
+
 pub struct Resources {
     local: LocalNode,
     output_account: Account,
@@ -39,6 +42,7 @@ impl Resources {
         let account =
             |priority| Account::new(Share { user: spec.user, job: id.stage.job.0, priority });
         let cores = local.workers().cores();
+        let for_disks = TURNS_A_DISK * (local.workers().disks() - 1);
         // Keepers are waiting for each shard that this node holds, so none may queue for a turn.
         let holds = |plan: &&StripePlan| plan.holders().contains(&local.me().id);
         let lanes: usize = spec.stripes.iter().filter(holds).map(|plan| plan.lanes).sum();
@@ -46,9 +50,9 @@ impl Resources {
         Self {
             output_account: account(priority).timed(timer, Activity::Compute),
             exchange_account: account(priority.awaited()).timed(timer, Activity::Summarise),
-            output_turns: Semaphore::new(cores + 2 + lanes),
+            output_turns: Semaphore::new(cores + 2 + lanes + for_disks),
             lineup: Lineup::default(),
-            summary_turns: Semaphore::new(cores + 1),
+            summary_turns: Semaphore::new(cores + 1 + for_disks),
             summary_lineup: Lineup::default(),
             inputs: half(&local.memory.inputs),
             summary_inputs: local.memory.summary_inputs.each_ref().map(half),

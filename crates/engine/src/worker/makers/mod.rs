@@ -108,6 +108,15 @@ impl Maker {
         }
     }
 
+    /// Keeps a new shard on the disk of the one whose bricks it is likely to link.
+    pub fn choose_disk(&self, shard: ShardId, bricks: &[BrickId]) {
+        let Context { local, plan, .. } = &*self.context;
+        match &self.kind {
+            Kind::Patch(maker) => local.store.keep_beside(shard, maker.base_shard(shard.index)),
+            _ => local.store.keep_in_line(shard, bricks.iter().map(|&it| plan.lineage_key(it))),
+        }
+    }
+
     /// Makes a brick, unless an earlier try at its shard did and it is still there. A failed sync of
     /// the shard's folder takes it away.
     pub async fn make(&self, shard: ShardId, brick: BrickId) -> Result<Made> {

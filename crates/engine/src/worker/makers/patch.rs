@@ -179,6 +179,10 @@ impl PatchMaker {
         Ok(Ingredient { source, entry, sound_in: is_sound.then_some(shard) })
     }
 
+    pub fn base_shard(&self, index: u32) -> ShardId {
+        self.base.cells.shard(index)
+    }
+
     /// Lets this node borrow what it lacks of the base's shard.
     pub fn borrow_base(&self, index: u32) {
         if let Some(manifest) = self.manifests.get(&index) {

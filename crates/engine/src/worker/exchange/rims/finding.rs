@@ -198,13 +198,14 @@ impl ArrayRims {
         }
         let (must_trim, bytes) = (!is_keeper && stored.has_cells(), encoded_bytes(&fresh) as u64);
         let is_due = self.is_worth_cutting() && (must_trim || !fresh.is_empty());
+        let Some(shard) = stored.shard() else { return };
         if !is_due || overflow.ensure_room(bytes).await.is_err() {
             return;
         }
         let (local, stored) = (context.local.clone(), stored.clone());
         let terms = local.rim_terms(context.id.stage.job, is_keeper);
         let account = context.resources.exchange_account().clone();
-        let writing = context.local.store.at_disk(account.share, bytes, move || {
+        let writing = context.local.store.at_disk(shard, account.share, bytes, move || {
             if must_trim {
                 stored.trim(&local.store);
             }

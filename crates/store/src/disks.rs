@@ -1,0 +1,49 @@
+//! What the store does for a node that has several disks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use halocline_core::ShardId;
+
+use crate::{
+    Store,
+    record::v1,
+    shards::{folder, parse_folder},
+};
+
+/// A shard's forerunner is looked for among so many of its bricks.
+const SAMPLED_BRICKS: usize = 64;
+
+impl Store {
+    /// Asks that a new shard be on the disk of one whose files it will link. The first wish counts.
+    /// It does not block.
+    pub fn keep_beside(&self, shard: ShardId, other: ShardId) {
+        self.platform.disk.wish_beside(&folder(shard), &folder(other));
+    }
+
+    /// The same, beside the shard that has most of the newest bricks with these lineage keys.
+    pub fn keep_in_line(&self, shard: ShardId, lineage_keys: impl IntoIterator<Item = u64>) {
+        let mut counts = BTreeMap::<_, usize>::new();
+        let keys = lineage_keys.into_iter().take(SAMPLED_BRICKS);
+        for (_, holder) in keys.filter_map(|key| self.latest_in(key)) {
+            *counts.entry(holder).or_default() += 1;
+        }
+        if let Some((holder, _)) = counts.into_iter().max_by_key(|&(_, count)| count) {
+            self.keep_beside(shard, holder);
+        }
+    }
+
+    /// Tests the disks, and raises the alarm for each shard that has gone or come back with one.
+    pub fn check_disks(&self) {
+        let disk = &self.platform.disk;
+        let changed = BTreeSet::from_iter(disk.check().iter().filter_map(|it| parse_folder(it)));
+        if !changed.is_empty() {
+            self.bricks.lock().remove_shards(&changed);
+        }
+        for shard in changed {
+            let names = disk.list(&folder(shard)).unwrap_or_default();
+            let entries = names.iter().filter_map(|name| v1::parse_file_name(name));
+            entries.for_each(|entry| self.remember(shard, entry));
+            self.raise_alarm(shard);
+        }
+    }
+}
