@@ -89,6 +89,20 @@ So the second job on an array is slower than it was, and the benchmarks now warm
 - **The probe of the page cache loaded what it missed,** so a brick that was opened often came to seem cached. It now uses `mincore`.
 - **Lockstep was the wrong suspect.** Links stood idle for a job's first two seconds, but putting shards in rounds gained no time.
 
+### Short reads made a slow disk seem fast
+
+On some machines a cumsum on `even` read 1.5 sources and took 2.13 limits, where others read 1.0 and took 1.82. Second readings by a disk that only seemed idle were the first suspect, but a count of each read's cause found
+under 30 of those in 5,000. Between 900 and 1,800 were of *preloaded* bricks, which are never shared.
+
+A short task counts as 256 KiB in a backlog, and it counted so in the disk's rate too. Bricks that are mostly land have stretches of a few kB, so six of those made a disk of 40 MB/s seem to do 150.
+In a job's first milliseconds the cores are also busier than the disk. A node that met both at once preloaded eight of its 32 bricks for good, fell behind, and then missed what the others had shelved for it.
+Now the rate counts real bytes, and reading is cheap only once the cores have been half busy. These are single runs of debug builds, not in turn, with the rig on eight cores of its own and a load of 90 on the rest.
+
+| Limits (sources read) | Before | With no second reading while writes wait | With the mend alone |
+|---|---|---|---|
+| cumsum | 2.28 (1.36), 2.32 (1.66) | 2.12 (1.34) | **1.82 (1.01)** |
+| cummax | | 2.38 (1.63) | **1.84 (1.53)** |
+
 ## What to do next
 
 First find why healthy nodes got substitutes in the larger array, and why a mean reads 2.2 to 3.1 sources. All of a mean's passes are summaries, which claim every stretch at once and never read early.

@@ -13,12 +13,14 @@ use crate::{Reach, Store, Stretch, shards::folder};
 const BUSY_BYTES: u64 = 1 << 20;
 /// A fast one needs work for this long.
 const BUSY_TIME: Duration = Duration::from_millis(3);
-/// A short task counts as this long, since it may cost a seek.
+/// A short task adds this much to a backlog, since it may cost a seek.
 const LEAST_TASK_BYTES: u64 = BUSY_BYTES / 4;
 /// How far back the averages look.
 const MEMORY: Duration = Duration::from_millis(200);
 /// Cores that are this busy, as a share of how busy the disk is, have no time for sparing it.
 const BUSY_CORES: f64 = 0.9;
+/// Cores that are less busy than this are the limit of nothing, whatever the disk is doing.
+const WORKING_CORES: f64 = 0.5;
 /// A slow disk that is this busy is spared in any case, since its few bytes cost the cores little.
 const BUSY_SLOW_DISK: f64 = 0.6;
 /// A lower share than this says nothing of the work that is about to begin.
@@ -75,8 +77,13 @@ impl Load {
             || (disk_busy >= BUSY_SLOW_DISK && !self.is_disk_fast())
     }
 
-    /// Whether it costs the disk little to read more than a pass turns out to need.
-    pub fn is_disk_fast(&self) -> bool {
+    /// Whether the cores hold work up and the disk is fast, so that more reading is worth less CPU.
+    pub fn is_reading_cheap(&self) -> bool {
+        let [_, cores_busy, _] = self.averages();
+        cores_busy >= WORKING_CORES && self.is_disk_fast() && !self.is_disk_bound()
+    }
+
+    fn is_disk_fast(&self) -> bool {
         self.busy_rate() >= FAST_RATE * self.disks as f64
     }
 
@@ -109,9 +116,8 @@ struct AtDisk {
 
 impl AtDisk {
     fn new(load: &watch::Sender<Load>, job: u64, bytes: u64) -> Self {
-        let bytes = bytes.max(LEAST_TASK_BYTES);
         load.send_if_modified(|load| {
-            *load.settle().waiting.entry(job).or_default() += bytes;
+            *load.settle().waiting.entry(job).or_default() += bytes.max(LEAST_TASK_BYTES);
             false
         });
         Self { load: load.clone(), job, bytes }
@@ -122,7 +128,8 @@ impl Drop for AtDisk {
     fn drop(&mut self) {
         self.load.send_modify(|load| {
             load.settle().rate += self.bytes as f64 / MEMORY.as_secs_f64();
-            load.waiting.entry(self.job).and_modify(|bytes| *bytes -= self.bytes);
+            let waited = self.bytes.max(LEAST_TASK_BYTES);
+            load.waiting.entry(self.job).and_modify(|bytes| *bytes -= waited);
             load.waiting.retain(|_, bytes| *bytes > 0);
         });
     }
@@ -220,6 +227,19 @@ mod tests {
         drop(read);
         sleep(MEMORY).await;
         assert!(!load.borrow().is_disk_bound());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn neither_short_reads_nor_a_moment_of_computing_make_reading_cheap() {
+        for (bytes, computing, is_cheap) in
+            [(4096, MEMORY, false), (BUSY_BYTES, MEMORY / 10, false), (BUSY_BYTES, MEMORY, true)]
+        {
+            let load = watch::Sender::new(Load::new(1, 1));
+            let _step = OnCore::new(&load);
+            sleep(computing).await;
+            (0..10).for_each(|_| drop(AtDisk::new(&load, 1, bytes)));
+            assert_eq!(load.borrow().is_reading_cheap(), is_cheap);
+        }
     }
 
     #[tokio::test(start_paused = true)]

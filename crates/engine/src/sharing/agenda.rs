@@ -168,7 +168,7 @@ impl Agenda {
         let shares =
             self.local.settings.sharing == Sharing::Always || self.load.borrow().is_disk_bound();
         let next_overdue = self.read_overdue();
-        if !shares && self.load.borrow().is_disk_fast() {
+        if !shares && self.load.borrow().is_reading_cheap() {
             self.preload();
         }
         self.read_alone(shares);

@@ -250,9 +250,8 @@ impl BrickQueue {
     /// that wait in memory cost more CPU than that.
     fn is_reading_cheap(&self) -> bool {
         let Context { local, resources, .. } = &*self.context;
-        let load = local.store.load();
         let is_large = !resources.output_account().priority().is_small();
-        is_large && load.borrow().is_disk_fast() && !load.borrow().is_disk_bound()
+        is_large && local.store.load().borrow().is_reading_cheap()
     }
 
     /// Waits for room in the queue's order. None if the brick would take most of it, or if another
