@@ -312,7 +312,8 @@ pub enum Outcome {
 pub enum Verdict {
     /// The job has ended, now or earlier, and perhaps not as asked.
     Ended(Box<Job>),
-    /// These nodes have restarted or been retired since their receipts. Nothing changed.
+    /// These nodes have restarted or been retired since their receipts, or else a stripe is wider than
+    /// the cluster is about to be. Nothing changed.
     Stale(Vec<NodeId>),
     /// Another coordinator has the job.
     Fenced,

@@ -42,7 +42,7 @@ impl State {
                 Ok(()) => {
                     self.check_protection(&shards, &stripes)?;
                     let stale = self.stale_receipts(&shards)?;
-                    if !stale.is_empty() {
+                    if !stale.is_empty() || self.would_strand_a_drain(&shards, &stripes) {
                         return Ok(Verdict::Stale(stale));
                     }
                     self.commit(id, &shards, stripes, wall_ms);

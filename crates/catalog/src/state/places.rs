@@ -71,6 +71,19 @@ impl State {
         self.sets.values().map(|set| set.stripe.len()).max().unwrap_or(0)
     }
 
+    /// Whether a new stripe has a place on a draining node, and more places than there will be nodes.
+    /// Those drains were accepted while it was being made.
+    pub(super) fn would_strand_a_drain(
+        &self,
+        shards: &BTreeMap<u32, FinishedShard>,
+        stripes: &[Stripe],
+    ) -> bool {
+        stripes.iter().any(|stripe| {
+            let nodes = nodes_of(stripe.shards().map(|index| &shards[&index]));
+            !nodes.is_disjoint(&self.draining) && self.staying().count() < nodes.len()
+        })
+    }
+
     /// Fails unless each shard has all its copies, or one place in a whole stripe.
     pub(super) fn check_protection(
         &self,

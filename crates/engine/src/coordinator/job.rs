@@ -231,8 +231,8 @@ impl JobDriver {
         }
     }
 
-    /// Asks the catalog to commit. It continues if some node has restarted since its receipt: the
-    /// stage is then run again, and the nodes that have not restarted answer at once.
+    /// Asks the catalog to commit. It continues if the verdict is [`Verdict::Stale`]: the stage is
+    /// then run again, and the nodes that have not restarted answer at once.
     async fn commit(&mut self, shards: &BTreeMap<u32, Finished>) -> ControlFlow<Ending> {
         let record = |shard: &Finished| FinishedShard {
             manifest: shard.sealed.manifest,

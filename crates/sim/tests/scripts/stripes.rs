@@ -1,6 +1,7 @@
 //! Outputs that have parity in place of copies.
 
 mod damage;
+mod losses;
 
 use std::sync::{
     Arc,
@@ -31,7 +32,7 @@ async fn locate(cluster: &Cluster, version: &Version) -> Located {
 async fn striped(client: &Client<'_>, source: &Version) -> (Version, Job, Vec<usize>) {
     let (output, job) = derive(client, source, &cumsum()).await;
     let Located { stripes, placement, .. } = locate(client.cluster, &output).await;
-    assert!(stripes.len() >= 5, "{stripes:?}");
+    assert!(stripes.iter().map(|it| it.members.len()).sum::<usize>() >= 14, "{stripes:?}");
     let node = |index| client.cluster.node_at(&placement.replicas(index)[0].addr);
     (output, job, stripes[0].shards().map(node).collect())
 }

@@ -1,0 +1,129 @@
+//! Stripes that lose nodes, or have too few left.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use halocline_catalog::{DesiredState, Version};
+use halocline_engine::Striping;
+use halocline_sim::{Client, Cluster, Setup, decode_stripes, repaired, settled};
+
+use super::{boot_all, locate, striped, striping};
+use crate::{SECOND, committed, cumsum, on_reached, play, rot::status};
+
+/// Its stripes have six places.
+fn eight_nodes() -> Cluster {
+    let mut setup = Setup { nodes: 8, ..Setup::new(0) };
+    setup.settings.striping = Striping::Always;
+    Cluster::new(setup)
+}
+
+fn pairs(nodes: &[usize]) -> impl Iterator<Item = [usize; 2]> {
+    (0..nodes.len()).flat_map(move |at| nodes[..at].iter().map(move |&other| [other, nodes[at]]))
+}
+
+fn erase(cluster: &Cluster, nodes: [usize; 2]) {
+    for machine in nodes.map(|node| &cluster.machines[node]) {
+        machine.power_cut();
+        machine.drive().erase();
+    }
+}
+
+/// Each loss is made good from what the last repair wrote.
+async fn erase_each_pair(client: &Client<'_>, output: &Version, nodes: &[usize]) {
+    for pair in pairs(nodes) {
+        println!("erasing {pair:?}");
+        erase(client.cluster, pair);
+        client.read(output, &output.schema.region).await;
+        boot_all(client.cluster);
+        repaired(client).await;
+        settled(client).await;
+        assert!(decode_stripes(client).await > 0);
+    }
+}
+
+#[test]
+fn every_pair_may_be_erased_at_the_instant_of_the_commit() {
+    for pair in pairs(&[0, 1, 2, 3, 4, 5, 6]) {
+        println!("erasing {pair:?}");
+        let cluster = striping();
+        play(&cluster, async |client, source| {
+            let (machines, has_fired) =
+                (cluster.machines.clone(), Arc::new(AtomicBool::new(false)));
+            let trigger = has_fired.clone();
+            on_reached(&cluster, move |_, step| {
+                if step == "job.after_commit" && !trigger.swap(true, Relaxed) {
+                    machines.iter().for_each(|machine| machine.power_cut());
+                }
+            });
+            let job = client.derive(&source, &cumsum(), "b").await.unwrap();
+            cluster.until(|| has_fired.load(Relaxed)).await;
+            erase(&cluster, pair);
+            (0..7).filter(|node| !pair.contains(node)).for_each(|node| cluster.boot(node));
+            let (output, _) = committed(client, job).await;
+            assert!(!locate(&cluster, &output).await.stripes.is_empty());
+            boot_all(&cluster);
+        });
+    }
+}
+
+#[test]
+fn every_pair_may_be_erased_after_a_rerun_a_purge_and_a_drain() {
+    let cluster = eight_nodes();
+    play(&cluster, async |client, source| {
+        client.always_reuse();
+        let (_, _, nodes) = striped(client, &source).await;
+        let edit = client.edit(&source, source.schema.region.with(0, 64..65)).await;
+        let (source, _) = committed(client, edit.unwrap()).await;
+        let job = client.derive(&source, &cumsum(), "c").await.unwrap();
+        let (output, rerun) = committed(client, job).await;
+        assert!(rerun.stats.counts["bricks_reused"] > 0);
+        for name in ["a", "b"] {
+            client.remove(name, true).await;
+        }
+        assert!(client.set_desired_state(nodes[0], DesiredState::Drain).await);
+        settled(client).await;
+        let others = Vec::from_iter((0..8).filter(|&node| node != nodes[0]));
+        erase_each_pair(client, &output, &others).await;
+    });
+}
+
+#[test]
+fn drains_that_are_accepted_during_a_job_all_end() {
+    let mut setup = Setup { nodes: 8, work_delay: SECOND / 10, ..Setup::new(0) };
+    setup.settings.striping = Striping::Always;
+    let cluster = Cluster::new(setup);
+    play(&cluster, async |client, source| {
+        let job = client.derive(&source, &cumsum(), "b").await.unwrap();
+        let is_parity = |(path, _): &(String, u64)| path.contains(".214748");
+        cluster
+            .until(|| cluster.machines.iter().any(|it| it.drive().files().iter().any(is_parity)))
+            .await;
+        let drain = |node| client.set_desired_state(node, DesiredState::Drain);
+        assert_eq!(futures::future::join_all([5, 6, 7].map(drain)).await, [true; 3]);
+        committed(client, job).await;
+        settled(client).await;
+    });
+}
+
+#[test]
+fn a_stripe_with_too_few_nodes_says_so_and_is_mended_once_one_is_added() {
+    let cluster = eight_nodes();
+    play(&cluster, async |client, source| {
+        let (output, _, nodes) = striped(client, &source).await;
+        assert_eq!(nodes.len(), 6);
+        for (node, margin) in [(7, 2), (6, 2), (5, 1)] {
+            cluster.machines[node].power_cut();
+            cluster.machines[node].drive().erase();
+            cluster.sleep(60 * SECOND).await;
+            assert_eq!(status(&cluster).await.data_losses_tolerable, margin);
+            client.read(&output, &output.schema.region).await;
+        }
+        cluster.boot(7);
+        cluster.sleep(60 * SECOND).await;
+        assert_eq!(status(&cluster).await.data_losses_tolerable, 2);
+        assert!(decode_stripes(client).await > 0);
+        boot_all(&cluster);
+    });
+}
