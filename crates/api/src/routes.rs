@@ -71,6 +71,7 @@ pub fn router(api: Api) -> Router {
         .routes(routes!(nodes::drain, nodes::undo_drain))
         .routes(routes!(nodes::remove_node))
         .routes(routes!(nodes::can_stop))
+        .routes(routes!(nodes::reserve, nodes::release))
         .routes(routes!(recovery::recover))
         .routes(routes!(recovery::restored))
         .routes(routes!(recovery::seal))

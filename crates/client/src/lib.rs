@@ -176,14 +176,29 @@ impl Client {
 
     /// Whether the nodes with these ids, URLs or addresses may be stopped now, all at once.
     pub async fn can_stop(&self, nodes: &[impl AsRef<str>]) -> Result<Outlook> {
-        let nodes: Vec<_> = nodes.iter().map(|node| without_scheme(node.as_ref())).collect();
-        self.json(Call::get(&["nodes", &nodes.join(","), "can-stop"])).await
+        self.json(Call::get(&["nodes", &node_list(nodes), "can-stop"])).await
+    }
+
+    /// Reserves those nodes for a planned stop. The error is `Conflict` if they may not be stopped.
+    pub async fn reserve(&self, nodes: &[impl AsRef<str>], period: Duration) -> Result<()> {
+        let call = Call::new(Method::PUT, &["nodes", &node_list(nodes), "reservation"]);
+        self.bytes(call.query("seconds", period.as_secs())).await.map(drop)
+    }
+
+    /// Ends their reservation.
+    pub async fn release(&self, nodes: &[impl AsRef<str>]) -> Result<()> {
+        let call = Call::new(Method::DELETE, &["nodes", &node_list(nodes), "reservation"]);
+        self.bytes(call).await.map(drop)
     }
 
     async fn steer(&self, method: Method, node: &str, rest: &[&str]) -> Result<String> {
         let call = Call::new(method, &[&["nodes", without_scheme(node)], rest].concat());
         self.json(call).await.map(|NodeId { id }| id)
     }
+}
+
+fn node_list(nodes: &[impl AsRef<str>]) -> String {
+    Vec::from_iter(nodes.iter().map(|node| without_scheme(node.as_ref()))).join(",")
 }
 
 fn without_scheme(node: &str) -> &str {

@@ -1,17 +1,44 @@
 //! Stopping nodes on purpose.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
-use halocline_core::{NodeId, Result};
+use halocline_core::{ErrorKind, NodeId, Result};
 use tokio::time::{sleep, timeout};
 
 use super::Catalog;
-use crate::{Outlook, Status, timeouts, wire::read};
+use crate::{Outlook, Status, state::change, timeouts, wire::read};
 
 impl Catalog {
     /// What would be left if the nodes with these ids or addresses stopped now.
     pub async fn outlook(&self, nodes: Vec<String>) -> Result<Outlook> {
         self.read(read::Outlook { nodes }).await
+    }
+
+    /// Reserves the nodes with these ids or addresses for a stop, if that is `approved`. It asks
+    /// again whenever the nodes have changed meanwhile. A period of zero releases them.
+    pub async fn reserve<F: Future<Output = Result<()>>>(
+        &self,
+        names: &[String],
+        period: Duration,
+        approved: impl Fn() -> F,
+    ) -> Result<()> {
+        let period_ms = u64::try_from(period.as_millis()).unwrap_or(u64::MAX);
+        loop {
+            let (mut nodes, mut stamp) = (BTreeSet::new(), u64::MAX);
+            for name in names {
+                let found = self.read(read::FindNode { name: name.clone() }).await?;
+                nodes.insert(found.id);
+                stamp = stamp.min(found.stamp);
+            }
+            if nodes.is_empty() {
+                return Ok(());
+            }
+            approved().await?;
+            match self.write(change::Reserve { nodes, period_ms, stamp }).await {
+                Err(error) if error.kind == ErrorKind::Conflict => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     /// Greets every node that is thought to be alive, and returns those that have died or restarted

@@ -1,6 +1,6 @@
 //! Works out the cluster's [`Status`].
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use halocline_core::NodeId;
 
@@ -62,6 +62,9 @@ impl Service {
                 leader: id == self.link.me.id,
                 phase: state.phase(id, metadata.membership.get_node(&id.0).is_some()),
                 waits_for_jobs: state.holding_up(id),
+                reserved_for: state.reserved_until_ms(id).map(|until_ms| {
+                    Duration::from_millis(until_ms.saturating_sub(self.clock_ms()))
+                }),
                 suspicion: state.suspicion(id),
                 pace: state.pace(id),
                 stored_bytes: state.stored_bytes(id),

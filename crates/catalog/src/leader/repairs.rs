@@ -26,7 +26,8 @@ pub(super) fn retirements(
         let (incarnation, is_silent) = (state.incarnation(id)?, liveness.silent().contains(&id));
         let is_leaving = state.desired_state(id) == DesiredState::Remove
             && metadata.membership.get_node(&id.0).is_none();
-        if is_silent && (is_leaving || liveness.health(id).lost >= dead_after) {
+        let is_dead = liveness.health(id).lost >= dead_after && !state.is_reserved(id);
+        if is_silent && (is_leaving || is_dead) {
             tracing::warn!(node = %id, addr = state.peer(id).addr, "retiring a silent node");
             return Some(Change::from(change::Retire { node: id, incarnation }));
         }

@@ -10,12 +10,14 @@ use super::{margins::Margins, service::Service};
 use crate::{Outlook, Trouble, consensus::Metadata, timeouts};
 
 impl Service {
-    /// What would be left if the nodes with these ids or addresses stopped now.
+    /// What would be left if the nodes with these ids or addresses stopped now, along with
+    /// those that are reserved.
     pub fn outlook(&self, metadata: &Metadata, names: &[String]) -> Result<Outlook> {
         let (state, liveness) = (&metadata.state, self.liveness.lock());
         let named = names.iter().map(|name| state.find_node(name));
         let named = named.collect::<Result<BTreeSet<_>>>()?;
-        let margins = Margins::new(metadata, &liveness, self.link.me.id, &named);
+        let margins =
+            Margins::new(metadata, &liveness, self.link.me.id, &(&named | &state.reserved()));
         // A learner is about to vote.
         let has_seat = named.iter().any(|id| metadata.membership.get_node(&id.0).is_some());
         Ok(Outlook {

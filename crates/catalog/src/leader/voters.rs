@@ -57,6 +57,7 @@ impl Service {
             .active_nodes()
             .filter(|(id, _)| membership.get_node(&id.0).is_none() && !is_draining(&id.0));
         let mut candidates: Vec<_> = outside
+            .filter(|(id, _)| !state.is_reserved(*id))
             .filter_map(|(id, _)| liveness.live(id).is_some_and(has_room).then_some(id.0))
             .collect();
         let willing = sound.iter().chain(&learners).chain(&candidates);

@@ -19,6 +19,8 @@ pub struct Member {
     pub alive: bool,
     /// Whether its data is being moved off.
     pub draining: bool,
+    /// Whether it is reserved for a stop.
+    pub reserved: bool,
     /// What is done about it, if it has miscalculated.
     pub sanction: Option<crate::Sanction>,
     /// Its rack. Nodes in one rack may fail together.
@@ -28,7 +30,7 @@ pub struct Member {
 impl Member {
     /// Whether it may be given new data.
     pub fn takes_data(&self) -> bool {
-        self.alive && !self.draining
+        self.alive && !self.draining && !self.reserved
     }
 }
 

@@ -172,6 +172,8 @@ pub struct NodeStatus {
     pub phase: Phase,
     /// If it is draining, the running jobs that must end before it is drained.
     pub waits_for_jobs: Vec<JobId>,
+    /// How much longer it is reserved for a stop, if it is.
+    pub reserved_for: Option<Duration>,
     /// Whether it has been caught miscalculating.
     pub suspicion: Option<crate::Suspicion>,
     /// Its speed in recent large jobs, in percent of the median node's.

@@ -57,6 +57,7 @@ impl State {
             | Change::Retire(_)
             | Change::SetDesiredState(_)
             | Change::Dismiss(_)
+            | Change::Reserve(_)
             | Change::ChangeReplicas(_)
             | Change::Filled(_)
             | Change::Damaged(_)

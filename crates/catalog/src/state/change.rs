@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use super::{AccessChange, Applied, Retention, State, Step, jobs::Holder};
 pub(crate) use super::{
     attempts::{RecordAttempts, Rescue},
+    reservations::Reserve,
     room::CountPart,
 };
 use crate::{
@@ -60,6 +61,7 @@ changes! {
     #[serde(rename = "Steer")]
     SetDesiredState(SetDesiredState),
     Dismiss(Dismiss),
+    Reserve(Reserve),
     #[serde(rename = "Regroup")]
     ChangeReplicas(ChangeReplicas),
     Filled(Filled),

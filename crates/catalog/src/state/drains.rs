@@ -103,7 +103,8 @@ impl State {
     }
 
     fn check_enough_stay(&self, id: NodeId, silent: &BTreeSet<NodeId>) -> Result<()> {
-        let left = self.staying().filter(|node| *node != id && !silent.contains(node)).count();
+        let is_away = |node| node == id || silent.contains(&node) || self.is_reserved(node);
+        let left = self.staying().filter(|&node| !is_away(node)).count();
         let least = least_voters(self.copies).max(self.copies as usize).max(self.widest_stripe());
         ensure!(
             left >= least,

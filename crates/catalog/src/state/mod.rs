@@ -35,6 +35,8 @@ mod plan;
 mod racks;
 mod recent;
 mod recovery;
+mod reservations;
+mod returns;
 pub(crate) mod revocations;
 mod room;
 mod sets;
@@ -95,6 +97,8 @@ pub(crate) struct State {
     /// The new nodes that are still taking their share of the data, each with the time at which it
     /// began.
     growing: BTreeMap<NodeId, u64>,
+    /// The active nodes that are reserved for a stop, each with the time at which that ends.
+    reservations: BTreeMap<NodeId, u64>,
     suspects: suspects::Suspects,
     #[serde(rename = "last_group")]
     last_set_id: u32,

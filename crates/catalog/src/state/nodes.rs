@@ -45,6 +45,9 @@ pub(crate) struct NodeRecord {
     #[serde(rename = "groups_clock")]
     pub(super) sets_clock: u64,
     pub(super) discards: Discards,
+    /// While it is retired, the sets of which it was a member, each with the other members then.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(super) lost_places: BTreeMap<ReplicaSetId, BTreeSet<NodeId>>,
 }
 
 /// What has happened to the list of nodes since an earlier stamp.
@@ -57,6 +60,8 @@ pub(crate) struct RosterUpdate {
     pub retired: Vec<NodeId>,
     /// All that are draining now.
     pub draining: BTreeSet<NodeId>,
+    /// All that are reserved for a stop now.
+    pub reserved: BTreeSet<NodeId>,
     /// All that are under suspicion now.
     pub suspects: BTreeMap<NodeId, crate::Sanction>,
     /// Whether `registered` is the whole list, as when some retirements have been forgotten.
@@ -110,6 +115,7 @@ impl State {
         }
         vacated.into_iter().for_each(|set| self.refill(set, peer.id));
         if is_new {
+            self.give_places_back(peer.id);
             self.enlist(peer.id);
         }
         Ok(self.roster_stamp)
@@ -119,11 +125,13 @@ impl State {
         if self.incarnation(id) != Some(incarnation) {
             return;
         }
+        self.remember_places(id);
         for set in self.nodes[&id].sets.clone() {
             self.leave(set, id);
         }
         self.draining.remove(&id);
         self.growing.remove(&id);
+        self.reservations.remove(&id);
         self.roster_stamp += 1;
         let node = self.nodes.get_mut(&id).expect("it has an incarnation");
         (node.incarnation, node.retired) = (self.roster_stamp, true);
@@ -189,8 +197,9 @@ impl State {
     pub fn roster_since(&self, since: u64) -> RosterUpdate {
         let whole = since == 0 || since < self.roster_horizon;
         let (stamp, draining) = (self.roster_stamp, self.draining.clone());
-        let suspects = self.scrutiny().suspects;
-        let mut update = RosterUpdate { stamp, draining, suspects, whole, ..<_>::default() };
+        let (reserved, suspects) = (self.reserved(), self.scrutiny().suspects);
+        let mut update =
+            RosterUpdate { stamp, draining, reserved, suspects, whole, ..<_>::default() };
         if since == self.roster_stamp {
             return update;
         }

@@ -1,6 +1,6 @@
 //! Dropping versions, work, uploads and labels once they have been kept for long enough.
 
-use halocline_core::{Digest, JobId, error};
+use halocline_core::{Digest, JobId, NodeId, error};
 use serde::{Deserialize, Serialize};
 
 use super::{State, jobs::Purpose};
@@ -14,6 +14,7 @@ pub(crate) struct Retention {
 }
 
 enum Kept {
+    Reservation(NodeId),
     Work(JobId),
     LostWork,
     Upload(JobId),
@@ -44,7 +45,8 @@ impl State {
         let lost = self.recovered.lost_jobs.iter();
         let lost =
             lost.map(move |it| (it.since_ms.saturating_add(retention.work_ms), Kept::LostWork));
-        work.chain(lost).chain(uploads).chain(labels)
+        let reserved = self.reservations.iter().map(|(&id, &at_ms)| (at_ms, Kept::Reservation(id)));
+        work.chain(reserved).chain(lost).chain(uploads).chain(labels)
     }
 
     /// When there will next be something to let go of.
@@ -76,6 +78,7 @@ impl State {
             self.deadlines(retention).filter(|(deadline_ms, _)| *deadline_ms <= self.clock_ms);
         for (_, kept) in due.collect::<Vec<_>>() {
             match kept {
+                Kept::Reservation(node) => self.end_reservation(node),
                 Kept::Work(job) => {
                     self.reusable.remove(&job);
                     self.holdings_clock += 1;

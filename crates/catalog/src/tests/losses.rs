@@ -97,7 +97,7 @@ async fn a_long_silent_replica_is_replaced_and_registers_again_on_return() {
     until("a new incarnation", async || (rig.receipts(&[2]) != before).then_some(())).await;
     assert_eq!(
         rig.node(2).holdings(<_>::default()).await.unwrap().sets[0].replica_state,
-        ReplicaState::Former
+        ReplicaState::Filling
     );
 }
 

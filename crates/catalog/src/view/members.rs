@@ -61,6 +61,7 @@ impl Members {
         let list = nodes.into_values().map(|Listed { peer, rack }| Member {
             alive: !silent.contains(&peer.id),
             draining: update.draining.contains(&peer.id),
+            reserved: update.reserved.contains(&peer.id),
             sanction: update.suspects.get(&peer.id).copied(),
             rack,
             peer,

@@ -130,6 +130,7 @@ mod tests {
             peer: Peer { id: NodeId(id), addr: format!("n{id}:1") },
             alive: true,
             draining: id == 4,
+            reserved: false,
             sanction: None,
             rack: Some(rack.into()),
         };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use halocline_core::error;
+use halocline_core::{ErrorKind, error};
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -37,6 +37,24 @@ pub enum Command {
         #[arg(long)]
         wait: bool,
     },
+    /// Reserve nodes for a planned stop if that is safe, so that no repair starts. It needs the administrator's token
+    Reserve {
+        /// Their ids, URLs or HOST:PORTs
+        #[arg(required = true)]
+        nodes: Vec<String>,
+        /// How long the reservation lasts, up to a week
+        #[arg(long = "for", value_name = "TIME", default_value = "1h")]
+        period: humantime::Duration,
+        /// Wait until it is safe
+        #[arg(long)]
+        wait: bool,
+    },
+    /// End the reservation of some nodes. It needs the administrator's token
+    Release {
+        /// Their ids, URLs or HOST:PORTs
+        #[arg(required = true)]
+        nodes: Vec<String>,
+    },
     /// Give a node no new data, and move its data to the others. It needs the administrator's token
     Drain {
         /// Its id, URL or HOST:PORT
@@ -59,6 +77,17 @@ impl Command {
     pub async fn run(self, client: &Client, out: Output) -> Result<()> {
         let (id, text) = match self {
             Self::CanStop { nodes, wait } => return can_stop(client, &nodes, wait, out).await,
+            Self::Reserve { nodes, period, wait } => {
+                return reserve(client, &nodes, period, wait, out).await;
+            }
+            Self::Release { nodes } => {
+                client.release(&nodes).await?;
+                out.show(
+                    &json!({"nodes": nodes}),
+                    format_args!("Released {}.", nodes.join(" and ")),
+                );
+                return Ok(());
+            }
             Self::Drain { node, undo: true, .. } => {
                 (client.undo_drain(&node).await?, "is not draining.".into())
             }
@@ -102,6 +131,35 @@ async fn can_stop(client: &Client, nodes: &[String], wait: bool, out: Output) ->
     out.show(&outlook, "");
     let reasons = outlook.reasons.join(", and ");
     Err(Shown(error!(Conflict, "it is not safe to stop {nodes}: {reasons}")).into())
+}
+
+async fn reserve(
+    client: &Client,
+    nodes: &[String],
+    period: humantime::Duration,
+    wait: bool,
+    out: Output,
+) -> Result<()> {
+    loop {
+        match client.reserve(nodes, *period).await {
+            Err(error) if wait && error.kind == ErrorKind::Conflict => sleep(POLL).await,
+            outcome => break outcome?,
+        }
+    }
+    let (named, listed) = (nodes.join(" and "), nodes.join(" "));
+    out.show(
+        &json!({"nodes": nodes, "seconds": period.as_secs()}),
+        format_args!(
+            "You may stop {named} for {period}. Afterwards, run `halocline node release {listed}`."
+        ),
+    );
+    Ok(())
+}
+
+/// Says how much longer a node is reserved.
+pub fn reserved(Node { url, reserved_seconds, .. }: &Node) -> Option<String> {
+    let left = humantime::format_duration(Duration::from_secs((*reserved_seconds)?));
+    Some(format!("Node {url} is reserved for a stop, for {left} more."))
 }
 
 async fn wait_until_drained(client: &Client, id: &str, out: Output) -> Result<Status> {

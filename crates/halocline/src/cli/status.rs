@@ -6,7 +6,7 @@ use anyhow::Result;
 use halocline_core::{Error, ErrorKind, error};
 use tokio::time::{sleep, timeout};
 
-use super::nodes::{POLL, held_up, suspected, watch};
+use super::nodes::{POLL, held_up, reserved, suspected, watch};
 use crate::{
     client::Client,
     model::{DeadNode, Node, Phase, Racks, Status},
@@ -151,7 +151,11 @@ fn summary(status: &Status) -> String {
     });
     let racks = status.racks.map(|it| racks(status, it)).unwrap_or_default();
     let hosts = status.hosts.and_then(|it| hosts(status, it)).unwrap_or_default();
-    let notes = status.nodes.iter().flat_map(|node| [suspected(node), held_up(node)]).flatten();
+    let notes = status
+        .nodes
+        .iter()
+        .flat_map(|node| [suspected(node), held_up(node), reserved(node)])
+        .flatten();
     let notes: String = notes.chain(troubles(status)).map(|it| format!("\n{it}")).collect();
     format!(
         "The cluster {jobs}, with {alive} of {} alive. {safety}{repair}{moves}{scrub}{racks}{hosts}{notes}",

@@ -110,6 +110,28 @@ async fn a_node_is_safe_to_stop_only_with_a_loss_to_spare() {
 }
 
 #[tokio::test]
+async fn a_reserved_node_bars_other_stops_and_is_not_replaced_until_it_is_released() {
+    let lab = Lab::start(&format!("--nodes 5 --dead-after 2s {SMALL_BRICKS}")).await;
+    let sea = lab.put("sea", sea(1)).await;
+    let reserve =
+        async |node, flags| lab.command(&format!("node reserve {} {flags}", lab.url(node))).await;
+    assert!(reserve(0, "--for 8d").await.unwrap_err().contains("to a week"));
+    let (first, second) = tokio::join!(reserve(0, "--for 1h"), reserve(1, "--for 1h"));
+    assert_ne!(first.is_ok(), second.is_ok(), "{first:?} {second:?}");
+    let node = usize::from(second.is_ok());
+    assert!(lab.can_stop(&[2]).await.unwrap_err().contains("not safe"));
+
+    lab.stop(node).await;
+    lab.compute(&sea, &cumsum(), "meanwhile").await;
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert!(lab.command("status").await.unwrap().contains("is reserved for a stop"));
+    assert!(lab.status().await.dead_nodes.is_empty());
+
+    lab.command(&format!("node release {}", lab.url(node))).await.unwrap();
+    eventually("it is retired", async || lab.status().await.dead_nodes.len() == 1).await;
+}
+
+#[tokio::test]
 async fn a_folder_in_another_format_is_refused_by_name_and_left_alone() {
     let mut lab = Lab::start("--nodes 1 --copies 1").await;
     let sea = lab.put("sea", sea(1)).await;

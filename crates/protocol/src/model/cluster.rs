@@ -104,6 +104,8 @@ pub struct Node {
     pub phase: Phase,
     /// If it is draining, the running jobs that must end before it is drained.
     pub waits_for_jobs: Vec<u64>,
+    /// How much longer it is reserved for a planned stop, if it is.
+    pub reserved_seconds: Option<u64>,
     /// Whether it has been caught miscalculating, and no operator has cleared it since.
     pub suspicion: Option<Suspicion>,
     /// The data that it keeps, or is copying. A brick counts once for each version that has it.

@@ -21,7 +21,7 @@ impl Planner<'_> {
         waiting.sort_by_key(|node| state.nodes[node].bytes);
         let (mut waiting, mut choices) = (VecDeque::from(waiting), 0);
         while let Some(to) = waiting.pop_front().filter(|_| choices < CHOICES) {
-            if self.queues.get(&to).is_none_or(Queue::is_full) {
+            if self.queues.get(&to).is_none_or(Queue::is_full) || state.is_reserved(to) {
                 continue;
             }
             // The first measure is the total, and the nodes that are fullest by it nearly always

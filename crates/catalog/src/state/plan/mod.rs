@@ -153,7 +153,7 @@ impl<'a> Planner<'a> {
             let to = self.cheapest(id, None, |node, queue, crowds| {
                 // If it fits nowhere, the node with the most room has the best chance.
                 let shortage = (!queue.fits(set)).then_some(Reverse(queue.room));
-                let is_poor = (state.draining.contains(&node), shortage);
+                let is_poor = (state.draining.contains(&node) || state.is_reserved(node), shortage);
                 // A former member that has come back probably has the shards already.
                 let is_strange = (!set.replicas.contains_key(&node), !target.contains(&node));
                 Some((is_poor, crowds, is_strange, queue.bytes, senders.contains(&node)))
@@ -338,5 +338,5 @@ impl<'a> Planner<'a> {
 
 /// Whether a replica set may be moved to a node.
 fn takes(state: &State, node: NodeId, queue: &Queue, set: &ReplicaSetRecord) -> bool {
-    !state.draining.contains(&node) && queue.fits(set)
+    !state.draining.contains(&node) && !state.is_reserved(node) && queue.fits(set)
 }

@@ -1,3 +1,4 @@
+mod absences;
 mod bounds;
 mod holdings;
 mod jobs;

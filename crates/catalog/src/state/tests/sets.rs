@@ -128,7 +128,7 @@ fn a_replica_that_returns_is_a_source_after_all_three_were_lost() {
     let returned = Peer { id: NodeId(2), addr: "n20:1".into() };
     assert!(state.held(4)[0].others.contains(&returned));
     assert!(state.locate(version.cells, None).unwrap().placement.replicas(0).contains(&returned));
-    assert_eq!(state.replica_states(2), [Former]);
+    assert_eq!(state.replica_states(2), [Filling], "it has its place back, but is yet to check it");
 }
 
 #[test]

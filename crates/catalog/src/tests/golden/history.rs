@@ -237,6 +237,8 @@ impl History {
         self.set_desired_state(7, DesiredState::Remove);
         self.run(change::Dismiss { node: NodeId(7) });
         self.run(change::Retire { node: four, incarnation: 4 });
+        let stamp = self.state.roster_stamp();
+        self.run(change::Reserve { nodes: [three].into(), period_ms: 1 << 40, stamp });
     }
 
     fn dispute_and_restore(&mut self, version: &Version) {

@@ -314,6 +314,7 @@ fn status(state: &State) -> Status {
         leader: false,
         phase: state.phase(NODE, true),
         waits_for_jobs: vec![JobId(1)],
+        reserved_for: Some(Duration::from_secs(60)),
         suspicion: state.suspicion(NODE),
         pace: 90,
         stored_bytes: 1,

@@ -19,6 +19,7 @@ fn members(missed: &[u64]) -> Arc<Vec<Member>> {
         peer: peer(id),
         alive: !missed.contains(&id),
         draining: false,
+        reserved: false,
         rack: None,
         sanction: None,
     };
