@@ -25,6 +25,7 @@ mod observers;
 mod pace;
 mod place;
 mod protection;
+mod ring;
 mod roll;
 mod shards;
 mod stage;

@@ -1,14 +1,17 @@
 //! Choosing the layout and the replicas of new cells, for a new array or an edit.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use halocline_catalog::{Racks, Sites, Version, placement_key};
 use halocline_core::{Layout, Op, Peer, Placement, Program, Result, Schema, ensure, limits};
 
 use crate::{
-    coordinator::{Coordinator, arrays::with_all_voters},
+    coordinator::{Coordinator, arrays::with_all_voters, ring},
     local::{errand, user_number},
 };
+
+/// An array gets more shards only while each has this many bricks or columns, so they stay even.
+const LEAST_DEALT_A_SHARD: u64 = 4;
 
 impl Coordinator {
     /// Lays out and places a program's output. The shards of an edit's `base` stay where they are.
@@ -65,8 +68,16 @@ impl Coordinator {
     fn choose_layout(&self, schema: &Schema, nodes: usize) -> Layout {
         let bytes =
             self.local.settings.brick_bytes.unwrap_or_else(|| brick_bytes(schema.bytes(), nodes));
-        Layout::choose(schema, bytes.min(limits::BRICK_BYTES), (nodes * SPACINGS.len()) as u32)
-            .in_columns(&schema.region)
+        let in_shards = |most| {
+            let shards = (nodes * ring::rounds(nodes, most)) as u32;
+            Layout::choose(schema, bytes.min(limits::BRICK_BYTES), shards)
+                .in_columns(&schema.region)
+        };
+        let narrow = in_shards(0);
+        let positions = narrow.positions(&schema.region);
+        let dealt_together =
+            if narrow.deals_columns() { positions.len(narrow.time_axis) } else { 1 };
+        in_shards((positions.cells() / dealt_together / LEAST_DEALT_A_SHARD) as usize)
     }
 }
 
@@ -139,47 +150,10 @@ fn brick_bytes(array_bytes: u64, nodes: usize) -> u64 {
     (array_bytes / (6 * nodes as u64).max(48)).max(4 << 20)
 }
 
-/// A group is a node and those that stand these distances further round the ring of nodes. No two
-/// distances or differences are alike, so a node is in 12 groups, with 24 different partners: enough
-/// to share the load of standing in for it, and few enough that a third loss seldom loses data.
-const SPACINGS: [[usize; 3]; 4] = [[0, 1, 3], [0, 4, 9], [0, 6, 13], [0, 8, 18]];
-
 /// Times that each shard is dealt, unless every group gets as many.
 const SWEEPS: usize = 4;
 /// With more pairs of a shard and a group than this, dealing again would hold the job up.
 const SWEPT_CHOICES: usize = 1 << 21;
-
-/// The groups that new arrays use. They depend only on the nodes, so that they stay few.
-fn ring_groups(nodes: usize, copies: usize, racks: &Racks<usize>) -> Vec<Vec<usize>> {
-    let mut groups = Vec::new();
-    for spacing in SPACINGS {
-        for node in 0..nodes {
-            let mut group = Vec::new();
-            for distance in &spacing[..copies] {
-                // On a small ring two distances may meet.
-                let mut ring = (0..nodes).map(|further| (node + distance + further) % nodes);
-                group.extend(ring.find(|node| !group.contains(node)));
-            }
-            racks.thin(&mut group);
-            groups.push(group);
-        }
-    }
-    // The places that a crowded rack has given up go to the nodes that have the fewest.
-    let mut places = vec![0; nodes];
-    groups.iter().flatten().for_each(|&node| places[node] += 1);
-    let mut queue: BTreeSet<(u32, usize)> = places.into_iter().zip(0..).collect();
-    for group in &mut groups {
-        while group.len() < copies {
-            let fits = |node| !group.contains(&node) && !racks.crowds(node, group.iter().copied());
-            let found = queue.iter().find(|&&(_, node)| fits(node));
-            let (places, node) = *found.expect("the racks' limit can be met");
-            queue.remove(&(places, node));
-            queue.insert((places + 1, node));
-            group.push(node);
-        }
-    }
-    groups
-}
 
 /// Gives each shard, largest first, to the group whose nodes have the least `loads` so far.
 pub(super) fn deal(
@@ -190,7 +164,7 @@ pub(super) fn deal(
     first: usize,
 ) -> BTreeMap<u32, Vec<usize>> {
     let nodes = loads.len();
-    let mut groups = ring_groups(nodes, copies, racks);
+    let mut groups = ring::groups(nodes, ring::rounds(nodes, cells.len()), copies, racks);
     groups.chunks_mut(nodes).for_each(|round| round.rotate_left(first % nodes));
     let mut shards: Vec<_> = cells.into_iter().collect();
     shards.sort_by_key(|&(_, cells)| std::cmp::Reverse(cells));
@@ -220,6 +194,8 @@ pub(super) fn deal(
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
 
     #[test]
