@@ -34,9 +34,23 @@ bricks alone would fetch each tile dozens of times.
 
 `bins` is a function of lines too. That cost no engine code, but its input crosses the network, which a reduction on the source's own bricks would avoid.
 
+## Statistics in one pass
+
+A weighted `std` was four passes of means, built in Python, and cost about 20 means. A reduction may now have several inputs and a total of several parts (`ReduceKind::Joint`), which go up the usual tree.
+A variance's total is one of its own values, a weight, and the sums of distances from that value and of their squares. Chan's running mean would cost a division for each cell, and is rounded, so equal values
+need not give 0. Plain sums of squares lose every digit of a temperature in kelvin. The last bits of `var` and `std` differ from those of 0.3.0.
+
+`cumprod` keeps its exponent apart, since a subtree's product can overflow although no running product does. `rolling_exp` is a scan over pairs of a sum and a factor. The time of a record needs no kernel:
+it is `cummax`, a `shift` and an `ffill`.
+
+## Regridding by weights
+
+The matrix is a stored array that lies on the source's map, in as many layers as its entries fill, and `regrid` is a function of lines with four inputs. So it needed no engine code, and has the
+quorum, reuse and fault tests of any other stage. The price is that each map gathers the matrix again. Lists in the job would avoid that, but one-degree bilinear weights alone are past its 4 MiB.
+
 ## Tests
 
-New steps in `draw::plan` would have changed the workload of every seed in the fault tests, so they are in `draw::analysis`. A sweep of 120 further seeds on a real cluster found one
+New steps in `draw::plan` would have changed the workload of every seed in the fault tests, so they are in `draw::analysis`, and later ones in `draw::statistics`. A sweep of 120 further seeds on a real cluster found one
 fault, twice: beyond an infinite end cell, `interp` gave that infinity. It had relied on a NaN position to spoil the result, but the line's formula has a case for infinities that ignores the position.
 After the fix, another 130 seeds found nothing.
 
@@ -71,10 +85,9 @@ statistics, and plans of over 256 steps.
 
 1. **`coarsen` is no faster than Dask.** A mean by groups reads its source twice, for sums and for counts. One accumulator with both would mend that. With keys from another array, it would also keep
    `bins` on the source's bricks, and let `var`, `std` and `weighted` leave Python.
-2. **Regridding by ESMF weights** is not built. Its lists must be stored arrays, and its result needs one axis to be split in two.
 3. A shuffle of a long axis fetches each tile for many bricks: one of 20,000 steps read about 25 times its source. Narrowing the tiles first, as for lines, should bound that.
 4. A transpose or a repetition before a reduction moves all the cells, although only the result need move.
 5. Nothing here has been timed cold or on thin links.
-6. `cumprod`, `rolling_exp`, the time of a running record, and Datasets are not begun.
+6. Datasets are not begun.
 7. In a notebook, a misspelt dimension still fails late, a plan's text has no shape, `compute` shows no progress, and `to_netcdf` needs `compute` first.
 8. The dashboard still stays green once a node is given up for dead, cannot find jobs by output, shows no progress for an upload, and draws a history's gaps as one step. A user with only removed arrays leads to an empty list.

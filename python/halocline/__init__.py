@@ -11,7 +11,8 @@ from ._explain import Explanation
 from ._lines import Fit, polyval
 from ._moving import concat
 from ._reductions import GroupBy
-from ._rolling import Cumulative, Rolling
+from ._regrid import Regridder
+from ._rolling import Cumulative, Rolling, RollingExp
 from ._weighted import Weighted
 from .array import Array
 from .client import Client, connect
@@ -58,7 +59,9 @@ __all__ = [
     "NotFound",
     "Parts",
     "Plan",
+    "Regridder",
     "Rolling",
+    "RollingExp",
     "Unauthenticated",
     "Unavailable",
     "Weighted",

@@ -118,9 +118,13 @@ def binned(plan: Plan, keys: Sequence[Key]) -> Parts:
         names = {f"{key.rule['dim']}_": key.rule["dim"] for key in keys if key.rule["dim"] in own}
         written = [{"of": plan._operand(key.of), **key.rule} for key in keys]
         written = [it | {"dim": f"{it['dim']}_"} if it["dim"] in own else it for it in written]
-        result = plan._then(
-            "bins", keys=written, dims=listed(list(own) if dim is None else dim), **fold
-        )
+        dims = listed(list(own) if dim is None else dim)
+        # Each label is some cell's, so no result is missing, and integers can stay integers.
+        is_full = len(keys) == 1 and "labels" in keys[0].rule and own.keys() <= set(dims or own)
+        is_whole = fold["fold"] in ("sum", "min", "max") and fold.get("min_count", 0) in (0, 1)
+        if is_full and is_whole and plan.dtype.kind != "f":
+            fold = {"fold": fold["fold"], "exact": True}
+        result = plan._then("bins", keys=written, dims=dims, **fold)
         labels = {it.rule["dim"]: it.labels for it in keys if it.labels is not None}
         return (result.rename(names) if names else result).assign_coords(labels)
 

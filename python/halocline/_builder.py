@@ -7,7 +7,7 @@ import sys
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Mapping
 from datetime import timedelta
-from typing import TYPE_CHECKING, Any, TypeAlias, cast
+from typing import TYPE_CHECKING, Any, TypeAlias, TypeVar, cast
 
 import numpy as np
 from numpy.typing import DTypeLike
@@ -22,6 +22,7 @@ if TYPE_CHECKING:
 
     from .plan import Plan
 
+T = TypeVar("T")
 Operand: TypeAlias = "Plan | xr.DataArray | xr.Variable[Any, Any, Any] | np.generic | float"
 #: The arguments of steps that take one.
 OPERANDS = ("other", "cond", "value", "min", "max", "reset", "fill_value")
@@ -95,7 +96,7 @@ def names(dims: str | Iterable[str]) -> list[str]:
     return [dims] if isinstance(dims, str) else list(dims)
 
 
-def in_cells(what: str, count: object) -> object:
+def in_cells(what: str, count: T) -> T:
     """A number of cells, which a duration must not be taken for."""
     if isinstance(count, str | timedelta | np.timedelta64):
         raise Invalid(f"{what} is a number of cells, not a duration such as {count!r:.40}")
@@ -114,3 +115,8 @@ def type_name(dtype: DTypeLike) -> str:
         return np.dtype(dtype).name
     except TypeError:
         raise Invalid(f"dtype {dtype!r} is not a type, such as float32 or float64") from None
+
+
+def narrowed(result: Plan, dtype: np.dtype[Any]) -> Plan:
+    """Rounds a float64 result to `dtype`, if that is a float."""
+    return result.astype(dtype) if dtype.kind == "f" else result

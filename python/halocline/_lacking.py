@@ -42,6 +42,7 @@ KEYWORDS: dict[str, tuple[tuple[object, ...], str]] = {
 #: The methods with no `skipna` of their own that always leave missing cells out.
 SKIPPING = {"sum", "mean", "min", "max", "count", "var", "std", "sum_of_weights"}
 SKIPPING |= {"cummax", "cummin", "smooth", "argmax", "argmin", "idxmax", "idxmin", "polyfit"}
+SKIPPING |= {"cumidxmax", "cumidxmin"}
 
 
 class Familiar(Strict):

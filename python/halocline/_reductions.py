@@ -10,12 +10,11 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 from numpy.typing import DTypeLike
 
-from ._builder import Operand, names
+from ._builder import Operand, names, narrowed
 from ._lacking import Familiar
 from ._lines import Fit
 from ._operators import Operators
 from ._scans import Missing
-from ._variance import narrowed, variance
 from .errors import Invalid
 
 if TYPE_CHECKING:
@@ -43,10 +42,6 @@ class Reductions(Familiar, ABC):
     def _mapped(self, function: Callable[[Plan], Plan]) -> Reductions:
         """Other cells, which are grouped as these are."""
 
-    @abstractmethod
-    def _less(self, totals: Plan) -> Reductions:
-        """Each cell less the total that it went into."""
-
     def sum(
         self, dim: Dims = None, min_count: int | None = 1, *, skipna: bool | None = None
     ) -> Plan:
@@ -59,11 +54,11 @@ class Reductions(Familiar, ABC):
 
     def var(self, dim: Dims = None, *, skipna: bool | None = None, ddof: int = 0) -> Plan:
         """The squared distances from the mean, over the count less `ddof`, computed in float64."""
-        return narrowed(self._variance(dim, skipna, ddof), self._dtype)
+        return self._fold("var", dim, skipna, ddof=ddof or None)
 
     def std(self, dim: Dims = None, *, skipna: bool | None = None, ddof: int = 0) -> Plan:
         """The square root of `var`."""
-        return narrowed(self._variance(dim, skipna, ddof)._then("sqrt"), self._dtype)
+        return self._fold("std", dim, skipna, ddof=ddof or None)
 
     def min(self, dim: Dims = None, *, skipna: bool | None = None) -> Plan:
         """The least value."""
@@ -108,13 +103,6 @@ class Reductions(Familiar, ABC):
     def all(self, dim: Dims = None) -> Plan:
         """Whether no cell is 0."""
         return self._mapped(lambda x: x != 0).min(dim)
-
-    def _variance(self, dim: Dims, skipna: bool | None, ddof: int) -> Plan:
-        result = variance(self, self._dtype, dim, skipna)
-        if ddof == 0:
-            return result
-        count = self.count(dim)
-        return (result * (count / (count - ddof))).where(count > ddof)
 
     def _fold(self, op: str, dim: Dims, skipna: bool | None, **arguments: object) -> Plan:
         result = self._reduce(op, dim, **arguments)
@@ -179,9 +167,6 @@ class GroupBy(Reductions, Operators):
 
     def _mapped(self, function: Callable[[Plan], Plan]) -> GroupBy:
         return GroupBy(function(self._subject), self._by)
-
-    def _less(self, totals: Plan) -> GroupBy:
-        return GroupBy(self - totals, self._by)
 
     def _binary(self, op: str, other: Operand, reflected: bool = False) -> Plan:
         operand = self._subject._operand(other)

@@ -1,4 +1,4 @@
-"""Moving windows, and the window that has grown since the start."""
+"""Moving windows, and those that have grown since the start."""
 
 from __future__ import annotations
 
@@ -6,8 +6,8 @@ import math
 from collections.abc import Mapping
 from typing import TYPE_CHECKING
 
+from ._builder import narrowed
 from ._lacking import Familiar
-from ._variance import narrowed
 from .errors import Invalid
 
 if TYPE_CHECKING:
@@ -97,6 +97,10 @@ class Cumulative(Familiar):
         """As `Plan.cumsum`."""
         return self._subject.cumsum(self._dim)
 
+    def prod(self) -> Plan:
+        """As `Plan.cumprod`."""
+        return self._subject.cumprod(self._dim)
+
     def min(self) -> Plan:
         """As `Plan.cummin`."""
         return self._subject.cummin(self._dim)
@@ -113,3 +117,25 @@ class Cumulative(Familiar):
 
     def __repr__(self) -> str:
         return f"<halocline.Cumulative {self._dim}>"
+
+
+class RollingExp(Familiar):
+    """All cells so far along a dimension, with weights that shrink by `1 - alpha` at each step.
+
+    A missing cell weighs nothing, and ages those before it. Integers give float64.
+    """
+
+    def __init__(self, subject: Plan, dim: str, alpha: float, min_weight: float) -> None:
+        self._subject = subject
+        self._window = {"dim": dim, "alpha": alpha, "min_weight": min_weight}
+
+    def mean(self) -> Plan:
+        """The weighted mean, as pandas' `ewm(...).mean()`."""
+        return self._subject._then("rolling_exp", **self._window, fold="mean")
+
+    def sum(self) -> Plan:
+        """The weighted total, in which the latest cell weighs 1."""
+        return self._subject._then("rolling_exp", **self._window, fold="sum")
+
+    def __repr__(self) -> str:
+        return f"<halocline.RollingExp {self._window['dim']}, alpha={self._window['alpha']:g}>"

@@ -2,13 +2,14 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable
+import math
+from collections.abc import Callable, Iterable, Mapping
 from typing import TYPE_CHECKING, Literal
 
 from numpy.typing import DTypeLike
 
 from ._builder import Builder, Operand, in_cells, one_name, type_name
-from ._rolling import Cumulative
+from ._rolling import Cumulative, RollingExp
 from ._select import label
 from .errors import Invalid
 
@@ -16,10 +17,17 @@ if TYPE_CHECKING:
     from .plan import Plan
 
 Missing = Literal["skip", "keep", "zero", "propagate"]
+#: For each way to give an exponential window: the widths that it takes, and the `alpha` of one.
+DECAYS: dict[str, tuple[Callable[[float], bool], str, Callable[[float], float]]] = {
+    "span": (lambda n: n >= 1, "at least 1", lambda n: 2 / (n + 1)),
+    "com": (lambda n: n >= 0, "at least 0", lambda n: 1 / (n + 1)),
+    "halflife": (lambda n: n > 0, "above 0", lambda n: -math.expm1(-math.log(2) / n)),
+    "alpha": (lambda n: 0 < n <= 1, "above 0, and at most 1", float),
+}
 
 
 class Scans(Builder):
-    """Running totals, running extremes and fills."""
+    """Running totals, products and extremes, and fills."""
 
     def cumsum(
         self,
@@ -50,6 +58,42 @@ class Scans(Builder):
         dim = one_name(self._itself.dims if dim is None else dim, "cumsum")
         return self._cumsum(dim, missing, dtype, reverse, skipna, reset=self._operand(reset))
 
+    def cumprod(
+        self, dim: str | Iterable[str] | None = None, *, skipna: bool | None = None
+    ) -> Plan:
+        """The running product along `dim`. It is missing until the first value, where xarray has 1.
+
+        Integers give float64. With `skipna=False`, all after a missing cell is missing.
+        """
+        dim = one_name(self._itself.dims if dim is None else dim, "cumprod")
+        return self._then("cumprod", dim=dim, skipna=skipna is not False)
+
+    def rolling_exp(
+        self,
+        window: Mapping[str, float] | None = None,
+        window_type: Literal["span", "com", "halflife", "alpha"] = "span",
+        *,
+        min_weight: float = 0.0,
+        **more: float,
+    ) -> RollingExp:
+        """An exponential window, as in `rolling_exp(time=30).mean()`.
+
+        Args:
+            window: For a dimension whose name cannot be a keyword.
+            window_type: What the number means, as in pandas' `ewm`.
+            min_weight: A result is missing unless its values have this share of a full window's
+                weight.
+            **more: One dimension, and its number.
+        """
+        widths = {**(window or {}), **more}
+        dim = one_name(list(widths), "rolling_exp")
+        if window_type not in DECAYS:
+            raise Invalid(f"window_type is one of {', '.join(DECAYS)}, not {window_type!r:.40}")
+        (is_sound, rule, alpha), width = DECAYS[window_type], widths[dim]
+        if not is_sound(in_cells("a window", width)):
+            raise Invalid(f"a window's {window_type} must be {rule}, not {width}")
+        return RollingExp(self._itself, dim, alpha(float(width)), min_weight)
+
     def cumulative(self, dim: str | Iterable[str]) -> Cumulative:
         """All cells so far along `dim`, as in `cumulative("time").mean()`."""
         return Cumulative(self._itself, one_name(dim, "cumulative"))
@@ -61,6 +105,14 @@ class Scans(Builder):
     def cummin(self, dim: str) -> Plan:
         """The least value so far along `dim`. Missing cells are skipped."""
         return self._then("cummin", dim=dim)
+
+    def cumidxmax(self, dim: str) -> Plan:
+        """The label at which `cummax` was set, as a float. A time is a number with CF units."""
+        return self._then("cumidxmax", dim=dim)
+
+    def cumidxmin(self, dim: str) -> Plan:
+        """The label at which `cummin` was set."""
+        return self._then("cumidxmin", dim=dim)
 
     def ffill(self, dim: str, limit: int | None = None) -> Plan:
         """Fills each missing cell with the nearest earlier value, at most `limit` cells away."""

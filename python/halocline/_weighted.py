@@ -11,8 +11,7 @@ import numpy as np
 from ._builder import Operand
 from ._graph import Step
 from ._lacking import Familiar
-from ._reductions import Dims
-from ._variance import narrowed, variance
+from ._reductions import Dims, listed
 
 if TYPE_CHECKING:
     from .plan import Plan
@@ -40,23 +39,19 @@ class Weighted(Familiar):
 
     def sum_of_weights(self, dim: Dims = None) -> Plan:
         """The total weight of the cells that have a value. It is missing where that is 0."""
-        return _total(self._counted(), dim)
+        return self._counted().sum(dim).where(lambda total: total != 0)
 
     def mean(self, dim: Dims = None, *, skipna: bool | None = None) -> Plan:
         """The one total divided by the other, computed in float64."""
-        # Their units cancel, so they must not dispute the subject's.
-        weights = self._changed_weights(lambda it: it.drop_attrs())
-        total = (self._subject.astype(float) * weights).sum(dim, skipna=skipna)
-        return narrowed(total / _total(self._counted().astype(float), dim), self._dtype)
+        return self._statistic("average", dim, skipna)
 
     def var(self, dim: Dims = None, *, skipna: bool | None = None) -> Plan:
         """The weighted mean of the squared distances from the weighted mean."""
-        return narrowed(variance(self, self._subject.dtype, dim, skipna), self._dtype)
+        return self._statistic("var", dim, skipna)
 
     def std(self, dim: Dims = None, *, skipna: bool | None = None) -> Plan:
         """The square root of `var`."""
-        wide = variance(self, self._subject.dtype, dim, skipna)
-        return narrowed(wide._then("sqrt"), self._dtype)
+        return self._statistic("std", dim, skipna)
 
     def __repr__(self) -> str:
         return f"<halocline.Weighted {self._subject._step}>"
@@ -93,12 +88,10 @@ class Weighted(Familiar):
         # The condition is always true, and is there so that the result depends on the conversion.
         return products.where(error == error, 0)
 
-    def _mapped(self, function: Callable[[Plan], Plan]) -> Weighted:
-        return Weighted(function(self._subject), self._weights)
-
-    def _less(self, totals: Plan) -> Weighted:
-        return Weighted(self._subject - totals, self._weights)
-
-
-def _total(weights: Plan, dim: Dims) -> Plan:
-    return weights.sum(dim).where(lambda total: total != 0)
+    def _statistic(self, op: str, dim: Dims, skipna: bool | None) -> Plan:
+        weights = self._subject._operand(self._weights)
+        result = self._subject._then(op, dims=listed(dim), weights=weights)
+        if skipna is None or skipna:
+            return result
+        is_known = (self._subject.astype(float) * self._weights).notnull()
+        return result.where(is_known.min(dim).drop_attrs())

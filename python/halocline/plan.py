@@ -470,9 +470,6 @@ class Plan(Indexing, Moving, Lines, Naming, Elementwise, Scans, Windows, Integra
     def _mapped(self, function: Callable[[Plan], Plan]) -> Plan:
         return function(self)
 
-    def _less(self, totals: Plan) -> Plan:
-        return self - totals
-
     def _plan(self, step: Step) -> Plan:
         from .latest import Latest  # noqa: PLC0415 - it is a plan, and so imports us.
 

@@ -184,7 +184,10 @@ def interpolated(data: xr.DataArray, dim: str, labels: Any) -> xr.DataArray:
     )
     x, old = new.astype(float), data[dim].values.astype(float)
     cells = np.apply_along_axis(lambda y: np.interp(x, old, y, N, N), data.dims.index(dim), data)
-    return xr.DataArray(cells, {it: new if it == dim else data[it] for it in data.dims}, data.dims)
+    found = xr.DataArray(cells, {it: new if it == dim else data[it] for it in data.dims}, data.dims)
+    if "basin" not in data.coords or dim not in data.basin.dims:
+        return found
+    return found.assign_coords(basin=interpolated(data.basin.drop_vars("basin"), dim, labels))
 
 
 def test_interp(sst: halocline.Array) -> None:
@@ -197,7 +200,7 @@ def test_interp(sst: halocline.Array) -> None:
     track = {"lat": xr.DataArray(lat, dims="at"), "lon": xr.DataArray(lon, dims="at")}
     check(sst.interp(track), on_grid.sel(track))
     nearest = DATA.sel(lon=[0, 48]).drop_vars("basin").assign_coords(lon=[3, 50]).astype(float)
-    check(sst.interp(lon=[3, 50], method="nearest"), nearest)
+    check(sst.drop_vars("basin").interp(lon=[3, 50], method="nearest"), nearest)
 
 
 def test_interp_reads_dates_in_the_array_s_calendar(client: halocline.Client) -> None:

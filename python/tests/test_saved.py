@@ -208,7 +208,7 @@ UNDATED = PAST.rename(time="step").assign_coords(step=range(24))
         (lambda x: x.assign_coords(lat=x.lat.values + 1), PAST, MOVED, '"lat" has changed'),
         (lambda x: x / x.step.size, UNDATED[:9], UNDATED, '"step" has changed'),
         (lambda x: x[0], PAST, PAST.T, "made for dimensions"),
-        (lambda x: x.var(), PAST.astype("float32"), PAST, "cells of float32"),
+        (lambda x: x.median(), PAST.astype("float32"), PAST, "cells of float32"),
         (lambda x: x.cumulative("time").mean(), PAST.astype("float32"), PAST, "cells of float32"),
         (lambda x: x.rolling(time=2, lat=2).sum(), PAST.astype("float32"), PAST, "of float32"),
         (lambda x: x.sum(skipna=False), WHOLE, PAST * N, "cells of int64"),

@@ -59,7 +59,7 @@ pub use packing::Packing;
 pub use placement::Placement;
 pub use program::{Field, Op, Program, Stage};
 pub use protect::Protect;
-pub use reduce::{Fold, Reduce};
+pub use reduce::{Fold, Gives, Joint, Reduce, ReduceKind, Statistic};
 pub use region::{Region, copy_cells};
 pub use replicas::{Choice, ReplicaSet};
 pub use rim::{Rim, RimSide};
@@ -67,8 +67,8 @@ pub use scan::{Scan, ScanKind};
 pub use schema::{Schema, check_name, is_unnamed, unnamed};
 pub use stencil::{Compensation, Edge, Layer, LayerAction, Reach, Stencil, StencilKind, Variance};
 pub use step::{
-    Apply, BinKey, Bins, Coarsen, Interp, InterpMethod, Pad, PadMode, Polyfit, Quantile, Take,
-    Transform,
+    Apply, BinKey, Bins, Coarsen, Interp, InterpMethod, Pad, PadMode, Polyfit, Quantile, Regrid,
+    RollingExp, Take, Transform, Weighted,
 };
 pub use step::{
     Binary, Cells, IndexRange, Integral, Label, LabelRange, Literal, Lookup, Method, Missing,

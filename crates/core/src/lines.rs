@@ -31,6 +31,11 @@ pub enum LineKind {
     /// The sum, least or greatest of the first input in each bin, and then each bin's count. There
     /// is a further input for each key.
     Bins { fold: Fold, keys: Vec<Binning> },
+    /// The same, exactly, for a first input of int64 or uint64. Each total is the sum of a multiple
+    /// of 2^40 and a remainder, and the remainders come last.
+    IntegerBins { fold: Fold, keys: Vec<Binning> },
+    /// A sparse matrix times the first input. The others have each entry's row, column and weight.
+    Sparse,
 }
 
 /// Which cells of a line are taken together.

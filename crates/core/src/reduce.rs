@@ -14,7 +14,7 @@ use crate::DType;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reduce {
     /// What it gives.
-    pub fold: Fold,
+    pub fold: ReduceKind,
     /// The type that it gives.
     pub output: DType,
     /// The axis.
@@ -30,6 +30,70 @@ impl Reduce {
     pub const SUM: u64 = 1;
     /// How many cells past a mean its count lies.
     pub const COUNT: u64 = 2;
+}
+
+/// A [`Fold`], or several sums that one reading gives.
+#[allow(missing_docs)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReduceKind {
+    Sum,
+    Mean,
+    Min,
+    Max,
+    Count,
+    Joint(Joint),
+}
+
+impl From<Fold> for ReduceKind {
+    fn from(fold: Fold) -> Self {
+        match fold {
+            Fold::Sum => Self::Sum,
+            Fold::Mean => Self::Mean,
+            Fold::Min => Self::Min,
+            Fold::Max => Self::Max,
+            Fold::Count => Self::Count,
+        }
+    }
+}
+
+/// A reduction whose total has several *parts*. Its inputs have one float type, and it gives float64.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Joint {
+    /// What the parts are for.
+    pub statistic: Statistic,
+    /// Whether its inputs are the parts of earlier totals. Otherwise they are values, and any weights.
+    pub takes_parts: bool,
+    /// What it makes of a total.
+    pub gives: Gives,
+}
+
+/// `docs/operations/reductions.md` defines each, with its parts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Statistic {
+    /// A weighted mean.
+    Average,
+    /// A variance.
+    Variance {
+        /// The bits of the float64 that is taken from the count.
+        ddof: u64,
+    },
+}
+
+impl Statistic {
+    /// How many parts its total has.
+    pub fn parts(self) -> u8 {
+        if self == Self::Average { 2 } else { 4 }
+    }
+}
+
+/// The results of a [`Joint`] reduction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Gives {
+    /// The statistic. With no groups, part `n` also lies `n + 1` cells past that.
+    Statistic,
+    /// One part alone.
+    Part(u8),
 }
 
 /// What a reduction or a rolling window gives. Missing cells are left out.

@@ -36,4 +36,21 @@ pub enum ScanKind {
         /// How many cells away it may be.
         limit: Option<u64>,
     },
+    /// A running product. Floats only.
+    Product {
+        /// Whether missing cells are left out. Otherwise all after one is missing.
+        skipna: bool,
+    },
+    /// A running total of float64 that shrinks at each step.
+    Decay {
+        /// The bits of the float64 that it is multiplied by.
+        factor: u64,
+    },
+}
+
+impl ScanKind {
+    /// Whether each result is one of its input's cells.
+    pub fn only_moves(self) -> bool {
+        matches!(self, Self::Max | Self::Min | Self::Fill { .. })
+    }
 }

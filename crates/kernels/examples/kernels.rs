@@ -155,7 +155,7 @@ fn reductions(generator: &Generator) {
         let (cells, days) = (first.with(axis, 0..len.max(1024)), 366 / count);
         let groups = (count > 1).then(|| (0..1024).map(|x| x / days % count).collect());
         let output = if fold == Fold::Count { DType::Int64 } else { DType::Float32 };
-        let reduce = Reduce { fold, output, axis, min_count: 1, groups };
+        let reduce = Reduce { fold: fold.into(), output, axis, min_count: 1, groups };
         let reducer = Reducer::new(&reduce, DType::Float32, chunk, 0);
         let total = || {
             let mut tally = reducer.lane(&cells, 0..count, None);

@@ -28,12 +28,30 @@ pub enum Goal {
         /// An axis along which they must come in order.
         ascending: Option<usize>,
     },
+    /// The same for a reduction's inputs. At each position it delivers a tile of each, in turn.
+    Inputs {
+        /// The inputs, of which one is the pass's last operator.
+        operators: Vec<usize>,
+        /// As for [`Goal::Tiles`].
+        boxes: Vec<Region>,
+        /// As for [`Goal::Tiles`].
+        bounds: Region,
+        /// The axis along which they come in order.
+        axis: usize,
+    },
 }
 
 impl Goal {
     /// Exactly these cells, in any order.
     pub fn cells(cells: &Region) -> Self {
         Self::Tiles { boxes: vec![cells.clone()], bounds: cells.clone(), ascending: None }
+    }
+
+    fn operators(&self, last: usize) -> Vec<usize> {
+        match self {
+            Self::Inputs { operators, .. } => operators.clone(),
+            _ => vec![last],
+        }
     }
 }
 
@@ -87,14 +105,14 @@ impl Builder {
         let time = layout.time_axis;
         let times = match &goal {
             Goal::Total => cells.0[time].end - 1..cells.0[time].end,
-            Goal::Tiles { boxes, .. } => hull(boxes.iter(), time),
+            Goal::Tiles { boxes, .. } | Goal::Inputs { boxes, .. } => hull(boxes.iter(), time),
         };
         Self {
             formula,
             layout,
+            times: goal.operators(last).into_iter().map(|it| (it, times.clone())).collect(),
             goal,
             last,
-            times: BTreeMap::from([(last, times)]),
             extents: BTreeMap::new(),
             makers: BTreeMap::new(),
         }
@@ -173,17 +191,19 @@ impl Builder {
     /// Orders the work.
     pub fn build(self) -> Pass {
         let Self { formula, layout, goal, last, extents, makers, .. } = self;
-        let is_whole = formula.in_pass(&[last]).iter().eq(makers.keys());
+        let delivered = goal.operators(last);
+        let is_whole = formula.in_pass(&delivered).iter().eq(makers.keys());
         assert!(is_whole, "a pass has its last operator and all that this reads, and no other");
         let (boxes, bounds, ascending) = match goal {
             Goal::Total => (Vec::new(), Region::default(), None),
             Goal::Tiles { boxes, bounds, ascending } => (boxes, bounds, ascending),
+            Goal::Inputs { boxes, bounds, axis, .. } => (boxes, bounds, Some(axis)),
         };
         let work = Work {
             formula: &formula,
             time_axis: layout.time_axis,
             extents: &extents,
-            last,
+            delivered: &delivered,
             boxes: &boxes,
             ascending,
         };

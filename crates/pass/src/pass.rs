@@ -109,7 +109,7 @@ impl Pass {
     }
 
     /// Does about one tile's work, and says whether any is left. It calls `deliver` at most once,
-    /// with a tile and its position. The pass does not read that tile again.
+    /// with a tile and its position. Unless the goal is several inputs, it never reads that tile again.
     pub fn advance(&mut self, mut deliver: impl FnMut(&[u64], &mut Tile)) -> Result<bool> {
         for _ in 0..STEPS_A_TILE {
             let Some(step) = self.schedule.steps.get_mut(self.next_step) else { break };
@@ -145,7 +145,6 @@ impl Pass {
 
     fn deliver(&mut self, step: &Step, deliver: &mut impl FnMut(&[u64], &mut Tile)) {
         let made_by = step.inputs[0];
-        assert_eq!(self.schedule.steps[made_by].uses, 1, "a delivered tile has no other reader");
         let dtype = self.formula.operators[step.operator].dtype;
         let tile = self.tiles.get_mut(&made_by).expect("a tile is made before it is delivered");
         let mut cropped = tile.crop(&self.bounds, dtype, &mut self.spare);

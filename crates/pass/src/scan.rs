@@ -5,9 +5,7 @@
 use std::{collections::BTreeMap, mem};
 
 use bytes::Bytes;
-use halocline_core::{
-    Action, Formula, Layout, Operator, Region, Result, Scan, ScanKind, Tiling, error,
-};
+use halocline_core::{Action, Formula, Layout, Operator, Region, Result, Scan, Tiling, error};
 use halocline_kernels::{Lane, Scanner};
 
 use crate::{Tile, schedule::place_in_lane};
@@ -121,8 +119,8 @@ impl Lanes {
             states.insert(number, lane.save().into());
         }
         let results = output.map(|output| {
-            // Every scan but a sum only moves values, so they stay as packed as they were.
-            if !matches!(self.scan.kind, ScanKind::Sum { .. }) {
+            // Values that only move stay as packed as they were.
+            if self.scan.kind.only_moves() {
                 output.packings.extend(&inputs[0].packings);
             }
             &mut output.cells[..]

@@ -29,8 +29,8 @@ pub struct Work<'a> {
     pub time_axis: usize,
     /// By operator.
     pub extents: &'a BTreeMap<usize, Extent>,
-    /// The operator whose tiles are delivered, if they touch any of the `boxes`.
-    pub last: usize,
+    /// The operators whose tiles are delivered, if they touch any of the `boxes`.
+    pub delivered: &'a [usize],
     pub boxes: &'a [Region],
     /// An axis along which they must come in order.
     pub ascending: Option<usize>,
@@ -96,7 +96,7 @@ impl Work<'_> {
         if orders.is_empty() {
             orders.push(vec![self.time_axis]);
         } else if orders.len() > 1 {
-            orders.push((0..self.extents[&self.last].tiling.region.rank()).collect());
+            orders.push((0..self.extents[&self.delivered[0]].tiling.region.rank()).collect());
         }
         orders
     }
@@ -129,15 +129,17 @@ impl Work<'_> {
             (operator, (tiling.positions(), vec![None; tiling.positions().cells() as usize]))
         });
         let mut puller = Puller { work: self, made: made.collect(), steps: Vec::new() };
-        let tiling = &self.extents[&self.last].tiling;
+        let tiling = &self.extents[&self.delivered[0]].tiling;
         let touched: Vec<_> = self.boxes.iter().map(|cells| tiling.touching(cells)).collect();
         let hull = touched.iter().cloned().reduce(|a, b| a.hull(&b));
         for position in hull.into_iter().flat_map(|hull| self.sorted(hull, fastest)) {
             let holds =
                 |it: &Region| it.0.iter().zip(&position).all(|(range, x)| range.contains(x));
             if touched.iter().any(holds) {
-                let tile = puller.pull(self.last, &position);
-                puller.push(self.last, position, vec![tile], StepKind::Deliver);
+                let tiles = self.delivered.iter().map(|&it| (it, puller.pull(it, &position)));
+                for (operator, tile) in Vec::from_iter(tiles) {
+                    puller.push(operator, position.clone(), vec![tile], StepKind::Deliver);
+                }
             }
         }
         for (&operator, extent) in self.extents.iter().rev().filter(|(_, it)| it.is_totalled) {

@@ -15,6 +15,7 @@ use crate::{
     operands::Operand,
     plan::{Branch, Plan},
     reduce::Coarsen,
+    statistics::Weighted,
     step::{Labels, written},
 };
 
@@ -90,6 +91,29 @@ pub(crate) enum Analysis {
         target: Labels,
     },
     Bins(Bins),
+    Cumprod {
+        dim: String,
+        skipna: Option<bool>,
+    },
+    RollingExp {
+        dim: String,
+        alpha: f64,
+        fold: String,
+        min_weight: Option<f64>,
+    },
+    #[serde(alias = "cumidxmin")]
+    Cumidxmax {
+        dim: String,
+    },
+    #[serde(alias = "std", alias = "average")]
+    Var(Weighted),
+    Regrid {
+        dims: Vec<String>,
+        rows: Value,
+        columns: Value,
+        weights: Value,
+        to: Vec<(String, usize)>,
+    },
 }
 
 impl Plan<'_> {
@@ -119,6 +143,15 @@ impl Plan<'_> {
                     bins,
                     &keys.iter().map(|it| floats(it, &array)).collect::<Result<Vec<_>>>()?,
                 )?
+            }
+            Analysis::Var(given) => {
+                let (array, weights) = line_up(given.weights.iter().collect())?;
+                array.statistic(op, given, weights.first())?
+            }
+            Analysis::Regrid { dims, rows, columns, weights, to } => {
+                let (array, matrix) = line_up(vec![rows, columns, weights])?;
+                let matrix = matrix.iter().map(|it| floats(it, &array));
+                array.regrid(dims, &matrix.collect::<Result<Vec<_>>>()?, to)?
             }
             Analysis::Concat { others, dim } => {
                 let mut parts = vec![input.array.clone()];
@@ -207,6 +240,11 @@ fn of_one_array(
         Analysis::Quantile(quantile) => array.quantile(quantile),
         Analysis::Argmax { dim } => array.extreme_at(op, dim),
         Analysis::Polyfit { dim, deg, by } => array.polyfit(dim, *deg, by.as_deref()),
+        Analysis::Cumprod { dim, skipna } => array.cumprod(dim, skipna.unwrap_or(true)),
+        Analysis::RollingExp { dim, alpha, fold, min_weight } => {
+            array.rolling_exp(dim, *alpha, fold, min_weight.unwrap_or(0.0))
+        }
+        Analysis::Cumidxmax { dim } => array.record(dim, op == "cumidxmax"),
         _ => unreachable!("it has operands"),
     }
 }

@@ -141,7 +141,7 @@ impl Array {
     pub(crate) fn remake_lines<T: Cell, U: Copy>(
         &self,
         axis: usize,
-        make: impl Fn(Vec<T>, usize) -> Vec<U>,
+        mut make: impl FnMut(Vec<T>, usize) -> Vec<U>,
     ) -> Vec<U> {
         let cells: Vec<T> = self.cells().map(|cell| T::decode(self.dtype, cell)).collect();
         let (len, stride) = (self.shape[axis] as usize, self.stride(axis));

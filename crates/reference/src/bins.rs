@@ -4,7 +4,11 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use crate::{
-    Array, DType, Result, error::require, moves::Dim, number::Number::Float, reduce::best,
+    Array, DType, Error, Result,
+    error::require,
+    moves::Dim,
+    number::Number::{Float, Integer},
+    reduce::best,
 };
 
 pub(crate) const CLOSED: [&str; 4] = ["right", "left", "right_and_lowest", "left_and_highest"];
@@ -16,6 +20,7 @@ pub(crate) struct Bins {
     pub keys: Vec<Key>,
     dims: Vec<String>,
     min_count: Option<u64>,
+    exact: bool,
 }
 
 #[derive(Deserialize)]
@@ -54,7 +59,7 @@ impl Array {
     /// `of_cells` has each key's value at each of this array's cells.
     pub(crate) fn bins(
         &self,
-        Bins { fold, keys, dims, min_count }: &Bins,
+        Bins { fold, keys, dims, min_count, exact }: &Bins,
         of_cells: &[Vec<f64>],
     ) -> Result<Self> {
         require(fold == "sum" || min_count.is_none(), "only a sum has a min_count")?;
@@ -71,18 +76,24 @@ impl Array {
         axes[from..].iter().rev().for_each(|&axis| drop(dims.remove(axis)));
         dims.splice(axes[0]..axes[0], new);
         let rest = Vec::from_iter(axes[..from].iter().map(|&axis| axis + keys.len()));
+        let members = |mut index: Vec<u64>| {
+            let bin = Vec::from_iter(index.drain(axes[0]..axes[0] + keys.len()));
+            let line = self.line(&axes[from..], &index).into_iter().map(|it| self.place(&it));
+            let is_in = |&at: &usize| {
+                (0..keys.len()).all(|k| keys[k].holds(bin[k] as usize, of_cells[k][at]))
+            };
+            Vec::from_iter(line.filter(is_in))
+        };
         let of_lines = |total: &dyn Fn(Vec<f64>) -> f64| {
-            Self::build(&dims, DType::Float64, |mut index| {
-                let bin = Vec::from_iter(index.drain(axes[0]..axes[0] + keys.len()));
-                let line = self.line(&axes[from..], &index).into_iter().map(|it| self.place(&it));
-                let is_in = |&at: &usize| {
-                    (0..keys.len()).all(|k| keys[k].holds(bin[k] as usize, of_cells[k][at]))
-                };
-                Float(total(
-                    line.filter(is_in).map(|at| values[at]).filter(|it| !it.is_nan()).collect(),
-                ))
+            Self::build(&dims, DType::Float64, |index| {
+                let values = members(index).into_iter().map(|at| values[at]);
+                Float(total(values.filter(|it| !it.is_nan()).collect()))
             })
         };
+        if *exact {
+            require(!self.dtype.is_float() && min_count.is_none(), "only integers are exact")?;
+            return self.exact_bins(fold, (&dims, &rest), members);
+        }
         let counts = of_lines(&|values| values.len() as f64)?.over_axes("sum", &rest)?;
         let totals = match &**fold {
             "count" => return counts.astype(DType::Int64),
@@ -97,5 +108,29 @@ impl Array {
         };
         let cells = Vec::from_iter(totals.floats().into_iter().zip(counts.floats()).map(conclude));
         Ok(totals.with_cells(self.dtype.or_float64(), &cells))
+    }
+
+    /// `members` gives the places in one bin of one line. Those totals then lose the axes `rest`.
+    fn exact_bins(
+        &self,
+        fold: &str,
+        (dims, rest): (&[Dim], &[usize]),
+        members: impl Fn(Vec<u64>) -> Vec<usize>,
+    ) -> Result<Self> {
+        require(["sum", "min", "max"].contains(&fold), "only these are exact")?;
+        let dtype = if fold == "sum" { self.dtype.of_sums() } else { self.dtype };
+        let values = self.integers();
+        let of_line = |index| members(index).into_iter().map(|at| values[at]);
+        let lines = Self::build(dims, dtype, |_| Integer(0))?;
+        if fold == "sum" {
+            let sums = (0..lines.count()).map(|place| of_line(lines.index(place)).sum());
+            let sums: Vec<i128> = sums.collect();
+            sums.iter().all(|sum| dtype.range().contains(sum)).then_some(()).ok_or(Error::Unfit)?;
+            return lines.with_cells(dtype, &sums).over_axes(fold, rest);
+        }
+        Self::build(&lines.over_axes(fold, rest)?.all_dims(), dtype, |index| {
+            let all = lines.line(rest, &index).into_iter().flat_map(of_line);
+            Integer(best(fold, all).unwrap_or(0))
+        })
     }
 }

@@ -42,7 +42,7 @@ pub(crate) fn best<T: Cell>(fold: &str, values: impl Iterator<Item = T>) -> Opti
 }
 
 /// The axes that go, from the last to the first, and the groups along some of them.
-struct Axes {
+pub(crate) struct Axes {
     axes: Vec<usize>,
     groups: Vec<Groups>,
 }
@@ -51,12 +51,9 @@ impl Array {
     /// One of [`FOLDS`].
     pub(crate) fn reduce(&self, fold: &str, totals: &Totals) -> Result<Self> {
         require(fold == "sum" || totals.min_count.is_none(), "only a sum has a min_count")?;
-        let over = Axes::of(self, totals)?;
+        let over = Axes::of(self, &totals.dims, &totals.by)?;
         let reduced = self.fold(fold, &over, totals.min_count.unwrap_or(1))?;
-        match over.groups.first() {
-            Some(groups) => reduced.with_empty_periods(groups),
-            None => Ok(reduced),
-        }
+        over.with_empty_periods(reduced)
     }
 
     /// Loses some axes of floats, which are in ascending order. A sum leaves nothing out.
@@ -140,7 +137,14 @@ impl Array {
 }
 
 impl Axes {
-    fn of(array: &Array, Totals { dims, by, .. }: &Totals) -> Result<Self> {
+    pub fn with_empty_periods(&self, reduced: Array) -> Result<Array> {
+        match self.groups.first() {
+            Some(groups) => reduced.with_empty_periods(groups),
+            None => Ok(reduced),
+        }
+    }
+
+    pub fn of(array: &Array, dims: &[String], by: &Option<String>) -> Result<Self> {
         let groups = by.as_ref().map(|by| array.groups(by)).transpose()?;
         let mut axes = match &groups {
             Some(groups) if dims.is_empty() => vec![groups.axis],
@@ -155,7 +159,7 @@ impl Axes {
     }
 
     /// Adds every cell, even a NaN: in float64 up the tree, or else exactly.
-    fn add(&self, array: Array, dtype: DType) -> Result<Array> {
+    pub fn add(&self, array: Array, dtype: DType) -> Result<Array> {
         self.each(array.astype(dtype)?, dtype, |origin, chunk, line| {
             if dtype.is_float() {
                 let cells = line.iter().map(|cell| cell.map_or(0.0, Number::float));
@@ -169,11 +173,11 @@ impl Axes {
 
     /// Reduces each axis in turn. `total` is given the axis's origin and chunk length, and a line
     /// in which the cells of other groups are `None`.
-    fn each(
+    pub fn each(
         &self,
         mut array: Array,
         dtype: DType,
-        total: impl Fn(u64, u64, &[Option<Number>]) -> Result<Number>,
+        mut total: impl FnMut(u64, u64, &[Option<Number>]) -> Result<Number>,
     ) -> Result<Array> {
         for &axis in &self.axes {
             let groups = self.groups.iter().find(|groups| groups.axis == axis);

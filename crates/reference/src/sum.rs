@@ -79,7 +79,28 @@ struct Total {
     sum: f64,
 }
 
-impl Total {
+/// What is known of a run of cells. The default is that of none.
+pub(crate) trait Run: Copy + Default {
+    /// This run, followed by the next.
+    fn then(self, next: Self) -> Self;
+}
+
+/// For a line that starts at `origin`: the run up to each cell, and the one at the tree's root.
+pub(crate) fn up_the_tree<T: Run>(origin: u64, chunk: u64, cells: &[T]) -> (Vec<T>, T) {
+    let mut tree = Tree { first: origin / chunk, totals: Vec::new(), reverse: false };
+    let (mut locals, mut carries) = (Vec::new(), Vec::new());
+    for (x, &cell) in (origin..).zip(cells) {
+        let slot = (x / chunk - tree.first) as usize;
+        tree.totals.resize(slot + 1, T::default());
+        tree.totals[slot] = tree.totals[slot].then(cell);
+        locals.push((slot, tree.totals[slot]));
+    }
+    tree.descend(tree.height(), 0, T::default(), &mut carries);
+    let so_far = locals.into_iter().map(|(slot, local)| carries[slot].then(local));
+    (so_far.collect(), tree.total(tree.height(), 0))
+}
+
+impl Run for Total {
     fn then(self, next: Self) -> Self {
         if next.has_reset { next } else { Self { sum: self.sum + next.sum, ..self } }
     }
@@ -139,15 +160,15 @@ impl FloatSum {
 }
 
 /// Node `j` of level `l` covers chunks `j * 2^l` up to `(j + 1) * 2^l` of the grid.
-struct Tree {
+struct Tree<T> {
     /// The first chunk with selected cells.
     first: u64,
     /// The totals of that chunk and of those that follow.
-    totals: Vec<Total>,
+    totals: Vec<T>,
     reverse: bool,
 }
 
-impl Tree {
+impl<T: Run> Tree<T> {
     fn height(&self) -> u32 {
         (self.first + self.totals.len() as u64).next_power_of_two().ilog2()
     }
@@ -156,9 +177,9 @@ impl Tree {
         (j + 1) << level <= self.first || j << level >= self.first + self.totals.len() as u64
     }
 
-    fn total(&self, level: u32, j: u64) -> Total {
+    fn total(&self, level: u32, j: u64) -> T {
         if self.is_empty(level, j) {
-            return Total::default();
+            return T::default();
         }
         if level == 0 {
             return self.totals[(j - self.first) as usize];
@@ -168,7 +189,7 @@ impl Tree {
     }
 
     /// Appends the carry of each selected chunk under a node, from left to right.
-    fn descend(&self, level: u32, j: u64, carry: Total, carries: &mut Vec<Total>) {
+    fn descend(&self, level: u32, j: u64, carry: T, carries: &mut Vec<T>) {
         if self.is_empty(level, j) {
             return;
         }

@@ -40,7 +40,9 @@ use futures::{
     FutureExt,
     future::{join, join3, select},
 };
-pub use miscalculation::{miscalculate, run_flawed, run_flawed_analyses, suspects};
+pub use miscalculation::{
+    miscalculate, run_flawed, run_flawed_analyses, run_flawed_statistics, suspects,
+};
 use nemesis::Nemesis;
 
 /// What a run came to. Two runs of one seed give the same.
@@ -76,6 +78,11 @@ pub fn run(seed: u64) -> Summary {
 /// The same, with plans that also call functions by name, move cells and need whole lines.
 pub fn run_analyses(seed: u64) -> Summary {
     run_with(seed, halocline_reference::draw::analysis)
+}
+
+/// The same, with plans that also have variances, weighted means, products and their like.
+pub fn run_statistics(seed: u64) -> Summary {
+    run_with(seed, halocline_reference::draw::statistics)
 }
 
 fn run_with(seed: u64, draw: halocline_reference::draw::Drawer) -> Summary {

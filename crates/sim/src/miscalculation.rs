@@ -59,6 +59,11 @@ pub fn run_flawed_analyses(seed: u64) -> Summary {
     run_with(seed, halocline_reference::draw::analysis)
 }
 
+/// The same, with the plans of [`run_statistics`](crate::run_statistics).
+pub fn run_flawed_statistics(seed: u64) -> Summary {
+    run_with(seed, halocline_reference::draw::statistics)
+}
+
 fn run_with(seed: u64, draw: halocline_reference::draw::Drawer) -> Summary {
     let mut rng = Rng::with_seed(seed);
     let cluster = Cluster::new(Setup::draw(&mut rng));

@@ -1,6 +1,9 @@
 //! A quick set of seeds. `halocline-sim run` runs more, and `halocline-sim replay` explains one.
 
-use halocline_sim::{DISK_SEEDS, run, run_analyses, run_flawed, run_flawed_analyses};
+use halocline_sim::{
+    DISK_SEEDS, run, run_analyses, run_flawed, run_flawed_analyses, run_flawed_statistics,
+    run_statistics,
+};
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
@@ -39,6 +42,15 @@ fn the_first_seeds_with_several_disks_keep_them() {
     for seed in DISK_SEEDS.take(12) {
         println!("seed {seed}");
         assert!(run(seed).commits > 0);
+    }
+}
+
+#[test]
+fn the_first_seeds_keep_them_in_statistics() {
+    for seed in 0..3 {
+        println!("seed {seed}");
+        assert!(run_statistics(seed).commits > 0);
+        assert!(run_flawed_statistics(seed).commits > 0);
     }
 }
 

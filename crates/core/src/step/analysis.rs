@@ -121,6 +121,9 @@ pub struct Bins {
     #[serde(default)]
     pub dims: Vec<String>,
     pub min_count: Option<u64>,
+    /// Whether integers stay integers.
+    #[serde(default)]
+    pub exact: bool,
 }
 
 /// An array whose cells say which bin each cell is in. It has either labels or edges.
@@ -134,4 +137,35 @@ pub struct BinKey {
     pub edges: Option<Vec<super::Literal>>,
     #[serde(default)]
     pub closed: Closed,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RollingExp {
+    pub dim: String,
+    pub alpha: f64,
+    pub fold: Fold,
+    #[serde(default)]
+    pub min_weight: f64,
+}
+
+/// The arguments of a reduction that may weigh its cells.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Weighted {
+    pub dims: Vec<String>,
+    pub by: Option<String>,
+    pub weights: Option<Operand>,
+    pub ddof: Option<f64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Regrid {
+    pub dims: Vec<String>,
+    pub rows: Operand,
+    pub columns: Operand,
+    pub weights: Operand,
+    /// The name and length of each dimension that takes the place of `dims`.
+    pub to: Vec<(String, u64)>,
 }

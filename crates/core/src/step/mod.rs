@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     analysis::{
-        Apply, BinKey, Bins, Coarsen, Interp, InterpMethod, Pad, PadMode, Polyfit, Quantile, Take,
-        Transform,
+        Apply, BinKey, Bins, Coarsen, Interp, InterpMethod, Pad, PadMode, Polyfit, Quantile,
+        Regrid, RollingExp, Take, Transform, Weighted,
     },
     operand::{Cells, Literal, Operand, Values, WrittenCoord},
     select::{IndexRange, Label, LabelRange, Lookup, Method, Pick},
@@ -241,6 +241,22 @@ pub enum Step {
     Polyfit(Polyfit),
     Transform(Transform),
     Bins(Bins),
+    Cumprod {
+        dim: String,
+        #[serde(default = "yes")]
+        skipna: bool,
+    },
+    RollingExp(RollingExp),
+    Cumidxmax {
+        dim: String,
+    },
+    Cumidxmin {
+        dim: String,
+    },
+    Var(Weighted),
+    Std(Weighted),
+    Average(Weighted),
+    Regrid(Regrid),
 }
 
 /// The trapezoidal rule along a coordinate.

@@ -39,10 +39,16 @@ pub enum Command {
         #[arg(long, value_name = "COORD.PART")]
         by: Option<String>,
     },
+    /// Running product. It is missing until the first value, and skips missing cells
+    Cumprod(Along),
     /// The greatest value so far
     Cummax(Along),
     /// The least value so far
     Cummin(Along),
+    /// The label, such as the time, at which the greatest value so far was set
+    Cumidxmax(Along),
+    /// The label at which the least value so far was set
+    Cumidxmin(Along),
     /// Fill each missing cell with the nearest earlier value
     Ffill(Fill),
     /// Fill each missing cell with the nearest later value
@@ -143,6 +149,9 @@ impl Command {
             }
             Self::Cummax(Along { dim, derive }) => (derive, Step::Cummax { dim }),
             Self::Cummin(Along { dim, derive }) => (derive, Step::Cummin { dim }),
+            Self::Cumprod(Along { dim, derive }) => (derive, Step::Cumprod { dim, skipna: true }),
+            Self::Cumidxmax(Along { dim, derive }) => (derive, Step::Cumidxmax { dim }),
+            Self::Cumidxmin(Along { dim, derive }) => (derive, Step::Cumidxmin { dim }),
             Self::Ffill(Fill { along, limit }) => {
                 (along.derive, Step::Ffill { dim: along.dim, limit })
             }

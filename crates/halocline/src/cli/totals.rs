@@ -1,7 +1,7 @@
 //! The commands for reductions, windows and differences.
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use halocline_core::{Fold, Literal, Operand, Rolling, Side, Step, Totals};
+use halocline_core::{Fold, Literal, Operand, Rolling, RollingExp, Side, Step, Totals, Weighted};
 use serde::de::DeserializeOwned;
 
 use super::{operations::Along, run::Derive};
@@ -24,6 +24,24 @@ pub enum Command {
     Max(Over),
     /// The number of cells that are not missing, over some dimensions
     Count(Over),
+    /// The variance over some dimensions
+    Var(Spread),
+    /// The standard deviation over some dimensions
+    Std(Spread),
+    /// A sum or mean of all cells so far, whose weights shrink exponentially with their age
+    RollingExp {
+        #[command(flatten)]
+        along: Along,
+        /// The share of its weight that a cell loses at each step. For a span of N, it is 2/(N+1)
+        #[arg(long, value_name = "SHARE")]
+        alpha: f64,
+        /// What it gives
+        #[arg(long, value_parser = one_of::<Fold>(&["sum", "mean"]))]
+        fold: Fold,
+        /// A result is missing unless its values have this share of a full window's weight
+        #[arg(long, default_value_t = 0.0, value_name = "SHARE")]
+        min_weight: f64,
+    },
     /// A sum, mean, extreme or count over a moving window
     Rolling {
         #[command(flatten)]
@@ -100,6 +118,22 @@ impl Over {
     }
 }
 
+#[derive(clap::Args)]
+pub struct Spread {
+    #[command(flatten)]
+    over: Over,
+    /// Divide by the count less this [default: 0]
+    #[arg(long, value_name = "N")]
+    ddof: Option<u32>,
+}
+
+impl Spread {
+    fn step(self, step: fn(Weighted) -> Step) -> (Derive, Step) {
+        let Self { over: Over { dims, by, derive }, ddof } = self;
+        (derive, step(Weighted { dims, by, weights: None, ddof: ddof.map(f64::from) }))
+    }
+}
+
 impl Command {
     pub fn step(self) -> (Derive, Step) {
         match self {
@@ -108,6 +142,11 @@ impl Command {
             Self::Min(over) => over.step(Step::Min, None),
             Self::Max(over) => over.step(Step::Max, None),
             Self::Count(over) => over.step(Step::Count, None),
+            Self::Var(spread) => spread.step(Step::Var),
+            Self::Std(spread) => spread.step(Step::Std),
+            Self::RollingExp { along: Along { dim, derive }, alpha, fold, min_weight } => {
+                (derive, Step::RollingExp(RollingExp { dim, alpha, fold, min_weight }))
+            }
             Self::Rolling { along, window, fold, center, min_periods, periodic } => {
                 let rolling =
                     Rolling { dim: along.dim, window, fold, center, min_periods, periodic };

@@ -97,6 +97,17 @@ async fn random_analyses_follow_appends_and_region_writes() {
 }
 
 #[tokio::test]
+async fn random_statistics_follow_appends_and_region_writes() {
+    random_reruns(
+        &Lab::start("--nodes 5 --brick-bytes 900").await,
+        draw::statistics,
+        400..408,
+        2000,
+    )
+    .await;
+}
+
+#[tokio::test]
 async fn random_plans_follow_writes_to_larger_bricks() {
     random_reruns(
         &Lab::start("--nodes 5 --brick-bytes 160KiB").await,

@@ -177,6 +177,23 @@ async fn analyses_on_five_nodes_with_tiny_bricks() {
 }
 
 #[tokio::test]
+async fn statistics_on_five_nodes_with_tiny_bricks() {
+    drawn_plans(&Lab::start("--nodes 5 --brick-bytes 256").await, draw::statistics, 0..12, 2000)
+        .await;
+}
+
+#[tokio::test]
+async fn statistics_on_bricks_of_several_tiles() {
+    drawn_plans(
+        &Lab::start("--nodes 5 --brick-bytes 160KiB").await,
+        draw::statistics,
+        50..52,
+        40_000,
+    )
+    .await;
+}
+
+#[tokio::test]
 async fn analyses_on_seven_nodes_of_which_two_are_dead() {
     let lab = Lab::start("--nodes 7 --brick-bytes 1500").await;
     lab.kill(&[1, 6]).await;

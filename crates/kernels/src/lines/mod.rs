@@ -50,6 +50,9 @@ impl LineKernel {
             results.fill(f64::NAN);
             match &self.kind {
                 LineKind::Bins { fold, keys } => bins::totals(*fold, keys, &lines, results),
+                LineKind::IntegerBins { fold, keys } => {
+                    bins::exact_totals(*fold, keys, (inputs[0].0, &lines), results);
+                }
                 _ if values.iter().all(|value| value.is_nan()) => {}
                 LineKind::Quantiles { q, method, .. } => {
                     ranker.quantiles(values, pools, (q, *method), results);
@@ -60,14 +63,16 @@ impl LineKernel {
                 }
                 LineKind::Fit { x, .. } => fitter.fit(x, values, pools, results),
                 LineKind::Crossings { levels } => crossings(values, lines[1], levels, results),
+                LineKind::Sparse => sparse_product(&lines, results),
             }
         }
         output.iter_mut().for_each(|cell| *cell = cell.canonical());
     }
 
+    /// 64-bit integers keep their bits.
     fn line<'a>(&self, input: (DType, &'a [u8]), nth: usize, room: &'a mut Vec<f64>) -> &'a [f64] {
         let cells = nth * self.len..(nth + 1) * self.len;
-        if input.0 == DType::Float64 {
+        if input.0.size() == size_of::<f64>() {
             return &cast_slice(input.1)[cells];
         }
         room.clear();
@@ -117,5 +122,18 @@ fn crossings(values: &[f64], along: &[f64], levels: &[f64], results: &mut [f64])
             low -= 1;
             results[low] = at(levels[low]);
         }
+    }
+}
+
+/// `lines` has the values, and then each entry's row, column and weight.
+fn sparse_product(lines: &[&[f64]], results: &mut [f64]) {
+    let index = |number: f64| (f64::from(number as u32) == number).then_some(number as usize);
+    let mut is_begun = vec![false; results.len()];
+    for ((&row, &column), &weight) in lines[1].iter().zip(lines[2]).zip(lines[3]) {
+        let row = index(row).filter(|&row| row < results.len() && weight != 0.0);
+        let Some(row) = row else { continue };
+        let value = index(column).and_then(|column| lines[0].get(column)).unwrap_or(&f64::NAN);
+        let sum = if std::mem::replace(&mut is_begun[row], true) { results[row] } else { 0.0 };
+        results[row] = sum + weight * value;
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytemuck::cast_slice_mut;
-use halocline_core::{DType, Fold, Reduce, Region};
+use halocline_core::{DType, Reduce, ReduceKind, Region};
 
 use super::{
     Reducer, sums,
@@ -44,11 +44,15 @@ impl Reducer {
             let place = (x - self.groups.start) as u32;
             let group = self.groups.of_result(place);
             let fold = match u64::from(place - group) {
-                Reduce::SUM => Fold::Sum,
-                Reduce::COUNT => Fold::Count,
+                Reduce::SUM => ReduceKind::Sum,
+                Reduce::COUNT => ReduceKind::Count,
                 _ => self.fold,
             };
             let planes = total.planes(group).expect("every group has a member");
+            if let ReduceKind::Joint(joint) = self.fold {
+                super::joint::conclude(joint, place - group, planes.values, cast_slice_mut(plane));
+                continue;
+            }
             let written = self.results(fold, planes, &mut counts, plane);
             written.map_err(|column| shape.overflow(column, x))?;
         }
@@ -63,7 +67,7 @@ impl Reducer {
     /// Writes one group's results, or gives the first column where one does not fit.
     fn results(
         &self,
-        fold: Fold,
+        fold: ReduceKind,
         planes: Planes,
         counts: &mut [u64],
         output: &mut [u8],
@@ -88,9 +92,9 @@ impl Reducer {
     }
 
     /// Rounds sums and means, and blanks any result with too few values.
-    fn round<F: Float>(&self, fold: Fold, values: &[u8], counts: &[u64], output: &mut [F]) {
-        let (min_count, is_mean) = (self.min_count, fold == Fold::Mean);
-        if fold == Fold::Count {
+    fn round<F: Float>(&self, fold: ReduceKind, values: &[u8], counts: &[u64], output: &mut [F]) {
+        let (min_count, is_mean) = (self.min_count, fold == ReduceKind::Mean);
+        if fold == ReduceKind::Count {
             return output.iter_mut().zip(counts).for_each(|(to, &n)| *to = F::round(n as f64));
         }
         let Some(sums) = self.sums(values) else {

@@ -7,6 +7,7 @@
 
 mod conclude;
 mod counts;
+mod joint;
 mod rows;
 mod schedule;
 mod sums;
@@ -15,7 +16,7 @@ mod total;
 
 use std::{ops::Range, sync::Arc};
 
-use halocline_core::{DType, Fold, Missing, Reduce, Region};
+use halocline_core::{DType, Missing, Reduce, ReduceKind, Region};
 
 pub use self::tally::Tally;
 use self::{
@@ -32,7 +33,7 @@ use crate::scan::{
 /// One reduction of one type of cell.
 #[derive(Clone)]
 pub struct Reducer {
-    fold: Fold,
+    fold: ReduceKind,
     input: DType,
     output: DType,
     min_count: u64,
@@ -107,7 +108,7 @@ impl Reducer {
     /// Whether its totals must say how many values each has.
     fn counts(&self) -> bool {
         self.input.is_float()
-            && (matches!(self.fold, Fold::Mean | Fold::Count) || self.min_count > 1)
+            && (matches!(self.fold, ReduceKind::Mean | ReduceKind::Count) || self.min_count > 1)
     }
 
     fn value_size(&self) -> usize {
@@ -116,7 +117,7 @@ impl Reducer {
 
     /// Whether its values are float64 sums.
     fn adds_floats(&self) -> bool {
-        matches!(self.fold, Fold::Sum | Fold::Mean) && self.output.is_float()
+        matches!(self.fold, ReduceKind::Sum | ReduceKind::Mean) && self.output.is_float()
     }
 
     /// A total's plane of values, if they are sums, which show the columns that have no value.
@@ -132,13 +133,14 @@ impl Reducer {
     }
 }
 
-fn rule(fold: Fold, input: DType, output: DType) -> Option<Arc<dyn AnyRows>> {
+fn rule(fold: ReduceKind, input: DType, output: DType) -> Option<Arc<dyn AnyRows>> {
     Some(match fold {
-        Fold::Count => return None,
-        Fold::Max => extreme_of!(true, input),
-        Fold::Min => extreme_of!(false, input),
-        Fold::Sum if !output.is_float() => integer_sum!(IntegerSum, input),
-        Fold::Sum | Fold::Mean => match input {
+        ReduceKind::Count => return None,
+        ReduceKind::Joint(joint) => joint::rule(joint, input),
+        ReduceKind::Max => extreme_of!(true, input),
+        ReduceKind::Min => extreme_of!(false, input),
+        ReduceKind::Sum if !output.is_float() => integer_sum!(IntegerSum, input),
+        ReduceKind::Sum | ReduceKind::Mean => match input {
             DType::Float32 => Arc::new(FloatSum::<f32, f64>::new(Missing::Skip)),
             DType::Float64 => Arc::new(FloatSum::<f64, f64>::new(Missing::Skip)),
             DType::Bool | DType::UInt8 => Arc::new(Converted::<u8>::NEW),

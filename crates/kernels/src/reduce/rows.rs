@@ -13,12 +13,14 @@ const NARROW: usize = 4;
 /// An item of a total's bytes, which may lie anywhere.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed)]
-struct Unaligned<T>(T);
+pub(super) struct Unaligned<T>(pub T);
 
 /// Some columns of a tile, in rows that are `pitch` cells apart.
 pub(super) struct Cells<'a> {
     pub bytes: &'a [u8],
     pub pitch: usize,
+    /// The same cells of any further inputs.
+    pub others: &'a [&'a [u8]],
     pub columns: Range<usize>,
 }
 
@@ -31,7 +33,7 @@ pub(super) struct Memory<'a> {
 
 impl Memory<'_> {
     #[inline(always)]
-    fn plane<T: Pod>(&mut self, slot: Slot) -> &mut [T] {
+    pub fn plane<T: Pod>(&mut self, slot: Slot) -> &mut [T] {
         match slot {
             Slot::Part(part) => &mut cast_slice_mut(self.parts)[part * self.columns..],
             Slot::Spare(spare) => self.spares[spare].items(self.columns),

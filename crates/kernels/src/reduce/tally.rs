@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use halocline_core::Region;
+use halocline_core::{ReduceKind, Region};
 
 use super::{
     Reducer,
@@ -17,6 +17,9 @@ use crate::{
     scan::shape::{GATHERED, Shape},
     transpose::transpose,
 };
+
+/// The most inputs that a reduction has.
+const INPUTS: usize = 4;
 
 /// A reduction in progress through one column of tiles.
 pub struct Tally {
@@ -34,7 +37,7 @@ pub struct Tally {
     counts: Vec<Vec<u8>>,
     spares: Vec<Buffer>,
     wide: Buffer,
-    gathered: Buffer,
+    gathered: [Buffer; INPUTS],
 }
 
 impl Tally {
@@ -67,7 +70,7 @@ impl Tally {
             counts: counted.map(|part| vec![0; columns * narrow_size(part.members)]).collect(),
             spares: Vec::new(),
             wide: Buffer::default(),
-            gathered: Buffer::default(),
+            gathered: Default::default(),
             reducer,
             shape,
             parts,
@@ -98,13 +101,18 @@ impl Tally {
         }
     }
 
-    /// Takes the next tile that has members: the lane's box, narrowed on the axis.
+    /// Takes the next tile that has members: the lane's box, narrowed on the axis. Several inputs
+    /// lie end to end.
     pub fn feed(&mut self, tile: &Region, input: &[u8]) {
         let span = tile.0[self.shape.axis.index].clone();
         let (count, size) = ((span.end - span.start) as usize, self.reducer.input.size());
         assert!(self.shape.cells.contains(tile), "a tile of another lane");
         assert!(span.start >= self.reached, "a tile out of order");
-        assert_eq!(input.len(), count * self.shape.columns() * size, "an input of the wrong size");
+        let len = count * self.shape.columns() * size;
+        assert!(
+            (1..=INPUTS).any(|inputs| inputs * len == input.len()),
+            "an input of the wrong size"
+        );
         self.reached = span.end;
 
         let block = if self.shape.gathers() { 2 * GATHERED } else { count };
@@ -115,15 +123,25 @@ impl Tally {
             let runs = self.plan(start..start + rows as u64);
             for columns in strips.iter().filter(|_| !runs.is_empty()).cloned() {
                 let first = self.shape.first_cell(columns.start, count) + done * row_len;
-                let mut cells = Cells { bytes: &input[first * size..], pitch: row_len, columns };
-                if self.shape.gathers() {
-                    let width = cells.columns.len();
-                    let to = gathered.items(rows * width * size);
-                    let from = (cells.bytes, count * row_len * size);
-                    transpose(from, (to, width * size), [width / row_len, rows], row_len * size);
-                    (cells.bytes, cells.pitch) = (to, width);
+                let (mut sources, mut pitch) = ([&[][..]; INPUTS], row_len);
+                let each = input.chunks_exact(len).zip(&mut sources).zip(&mut gathered);
+                for ((input, source), gathered) in each {
+                    *source = &input[first * size..];
+                    if self.shape.gathers() {
+                        let width = columns.len();
+                        let to = gathered.items(rows * width * size);
+                        let from = (*source, count * row_len * size);
+                        transpose(
+                            from,
+                            (to, width * size),
+                            [width / row_len, rows],
+                            row_len * size,
+                        );
+                        (*source, pitch) = (to, width);
+                    }
                 }
-                self.add(&cells, &runs);
+                let others = &sources[1..input.len() / len];
+                self.add(&Cells { bytes: sources[0], others, pitch, columns }, &runs);
             }
             runs.into_iter().for_each(|(place, rows)| self.received(place, rows.len() as u64));
         }
@@ -166,6 +184,8 @@ impl Tally {
         let values = &mut self.values[place * row..][..row];
         if self.reducer.adds_floats() {
             sums::convert(values);
+        } else if matches!(self.reducer.fold, ReduceKind::Joint(_)) {
+            super::joint::canonicalise(values);
         }
         if let Some(plane) = self.counts.get_mut(place) {
             let wide = self.wide.items(columns);

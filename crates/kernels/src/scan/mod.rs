@@ -6,6 +6,7 @@
 //! width cannot change the order of any sum.
 
 mod lane;
+mod products;
 mod resets;
 pub(crate) mod rules;
 mod series;
@@ -18,6 +19,7 @@ use halocline_core::{DType, Missing, Region, Scan, ScanKind};
 
 use self::{
     lane::{AnyLane, AnyRule},
+    products::{Decay, Product},
     resets::{ResetFloatSum, ResetIntegerSum},
     rules::{Extreme, Fill, FloatSum, IntegerSum, LimitedFill, extreme_of, integer_sum},
 };
@@ -119,6 +121,9 @@ fn rule(kind: ScanKind, input: DType) -> Arc<dyn AnyRule> {
             _ if resets => integer_sum!(ResetIntegerSum, input),
             _ => integer_sum!(IntegerSum, input),
         },
+        ScanKind::Product { skipna } if input == Float32 => Arc::new(Product::<f32>::new(skipna)),
+        ScanKind::Product { skipna } => Arc::new(Product::<f64>::new(skipna)),
+        ScanKind::Decay { factor } => Arc::new(Decay(f64::from_bits(factor))),
         ScanKind::Max => extreme_of!(true, input),
         ScanKind::Min => extreme_of!(false, input),
         ScanKind::Fill { limit } => match (input, limit) {

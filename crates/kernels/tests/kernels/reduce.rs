@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use fastrand::Rng;
-use halocline_core::{DType, Fold, Reduce, Region};
+use halocline_core::{DType, Fold, Reduce, ReduceKind, Region};
 use halocline_kernels::{Overflow, Reducer, Width};
 
 use crate::cells::{Cells, pick, random_dtype, random_part, random_region};
@@ -43,10 +43,10 @@ fn model(reduce: &Reduce, chunk: u64, input: &Cells, results: &Region) -> (Cells
             _ if reduce.output.is_float() && (line.len() as u64) < reduce.min_count => {
                 output.set_float(to, f64::NAN);
             }
-            Fold::Count => output.set_bits(to, line.len() as u64),
-            Fold::Mean => output.set_float(to, sum / line.len() as f64),
-            Fold::Sum if reduce.output.is_float() => output.set_float(to, sum),
-            Fold::Sum => {
+            ReduceKind::Count => output.set_bits(to, line.len() as u64),
+            ReduceKind::Mean => output.set_float(to, sum / line.len() as f64),
+            ReduceKind::Sum if reduce.output.is_float() => output.set_float(to, sum),
+            ReduceKind::Sum => {
                 let sum: i128 = places.map(|at| input.integer(at)).sum();
                 output.set_bits(to, sum as u64);
                 if output.integer(to) != sum {
@@ -54,8 +54,9 @@ fn model(reduce: &Reduce, chunk: u64, input: &Cells, results: &Region) -> (Cells
                 }
             }
             fold => {
-                let wins =
-                    |best, at| if fold == Fold::Max { less(best, at) } else { less(at, best) };
+                let wins = |best, at| {
+                    if fold == ReduceKind::Max { less(best, at) } else { less(at, best) }
+                };
                 match places.reduce(|best, at| if wins(best, at) { at } else { best }) {
                     Some(best) => output.set_bits(to, input.bits(best)),
                     None => output.set_float(to, f64::NAN),
@@ -138,7 +139,7 @@ fn random_reduce(rng: &mut Rng, dtype: DType, axis: usize, len: u32) -> (Reduce,
         rng.shuffle(&mut groups);
     }
     let groups = (count > 1 || rng.bool()).then(|| groups.into());
-    (Reduce { fold, output, axis, min_count: pick(rng, &[0, 1, 1, 3]), groups }, count)
+    (Reduce { fold: fold.into(), output, axis, min_count: pick(rng, &[0, 1, 1, 3]), groups }, count)
 }
 
 #[test]
@@ -185,9 +186,10 @@ fn any_cutting_gives_the_model_s_results_and_one_total() {
 fn a_total_has_counts_only_for_gaps_that_its_sums_do_not_show() {
     let (region, groups) =
         (Region::of_shape(&[30, 10_000]), (0..30).map(|x| x % 10).collect::<Arc<_>>());
-    let bits_for_each_column = |fold, cells: &[f32]| {
+    let bits_for_each_column = |fold: Fold, cells: &[f32]| {
         let groups = Some(groups.clone());
-        let reduce = Reduce { fold, output: DType::Float32, axis: 0, min_count: 1, groups };
+        let reduce =
+            Reduce { fold: fold.into(), output: DType::Float32, axis: 0, min_count: 1, groups };
         let mut tally = Reducer::new(&reduce, DType::Float32, 1, 0).lane(&region, 0..366, None);
         tally.feed(&region, bytemuck::cast_slice(cells));
         // The list of parts takes less than a bit for each column.
@@ -204,8 +206,13 @@ fn a_total_has_counts_only_for_gaps_that_its_sums_do_not_show() {
 
 #[test]
 fn counts_widen_as_totals_are_joined() {
-    let reduce =
-        Reduce { fold: Fold::Count, output: DType::Int64, axis: 0, min_count: 0, groups: None };
+    let reduce = Reduce {
+        fold: Fold::Count.into(),
+        output: DType::Int64,
+        axis: 0,
+        min_count: 0,
+        groups: None,
+    };
     let (reducer, region) =
         (Reducer::new(&reduce, DType::Float32, 3, 0), Region::of_shape(&[3, 2]));
     let mut tally = reducer.lane(&region, 0..1, None);

@@ -24,6 +24,14 @@ impl View {
         (coord, shape.collect())
     }
 
+    /// The same, with its dimensions in this order.
+    fn transposed(&self, order: &[String]) -> Self {
+        let (axes, old) = (order.iter().filter_map(|dim| self.axis(dim)), self.opened().1);
+        let (dims, shape): (Vec<_>, Vec<_>) =
+            axes.map(|it| (self.dims[it].clone(), old.len(it))).unzip();
+        Self::new(self.read_as(&dims), Region::of_shape(&shape))
+    }
+
     fn axis(&self, dim: &str) -> Option<usize> {
         self.dims.iter().position(|own| own == dim)
     }
@@ -73,13 +81,52 @@ impl Described {
         Ok(labels)
     }
 
+    /// The coordinates that `interp` along some dimensions interpolates: those of numbers that are
+    /// not times, and are not these dimensions' own.
+    pub fn numbers_along(&self, dims: &[&str]) -> Self {
+        let mut labels = self.clone();
+        labels.coords.retain(|view| {
+            let is_plain =
+                matches!(view.coord.values, CoordValues::Numbers(it, _) if it != DType::Bool);
+            let is_along = dims.iter().any(|dim| view.axis(dim).is_some());
+            is_plain
+                && is_along
+                && !is_time(&view.coord.attrs)
+                && !dims.contains(&&*view.coord.name)
+        });
+        labels
+    }
+
+    /// The labels between these and their like. Each index of `dim` has the places of both, and then
+    /// the place that is wanted.
+    pub fn towards(mut self, other: &Self, dim: &str, places: &[[f64; 3]]) -> Result<Self> {
+        for (view, other) in self.coords.iter_mut().zip(&other.coords) {
+            let ((mut coord, cells), other) = (view.opened(), other.read());
+            let axis = view.axis(dim).expect("each was taken along it");
+            let stride = cells.cells_over(axis + 1..cells.rank()) as usize;
+            let between =
+                numbers(&coord)?.zip(numbers(&other)?).enumerate().map(|(nth, (a, b))| {
+                    let ([x0, x1, x], a, b) =
+                        (places[nth / stride % places.len()], a.float(), b.float());
+                    let label = if x == x0 { a } else { (b - a) / (x1 - x0) * (x - x0) + a };
+                    if label.is_nan() { Weak::MISSING } else { Weak::Float(label) }
+                });
+            coord.values = written(float_type(&coord), between);
+            *view = View::new(coord, cells);
+        }
+        Ok(self)
+    }
+
+    /// Adds the coordinates of another, in place of any with their names.
+    pub fn adopt(&mut self, other: Self) {
+        self.coords.retain(|own| other.coords.iter().all(|it| it.coord.name != own.coord.name));
+        self.coords.extend(other.coords);
+    }
+
     /// Puts each coordinate's dimensions in this order.
     pub fn transpose(&mut self, order: &[String]) {
         for view in self.coords.iter_mut().filter(|view| view.dims.len() > 1) {
-            let (axes, old) = (order.iter().filter_map(|dim| view.axis(dim)), view.opened().1);
-            let (dims, shape): (Vec<_>, Vec<_>) =
-                axes.map(|it| (view.dims[it].clone(), old.len(it))).unzip();
-            *view = View::new(view.read_as(&dims), Region::of_shape(&shape));
+            *view = view.transposed(order);
         }
     }
 
@@ -144,17 +191,29 @@ impl Described {
         across.iter().for_each(|other| labels.drop_disputed(other));
         let mut bytes = 0;
         for name in parts[0].labels.names() {
-            let is_along = |it: &&View| it.coord.name == name && it.dims == [dim];
+            let first = parts[0].labels.coords.iter().find(|it| it.coord.name == name);
+            let Some(first) = first.filter(|it| it.axis(dim).is_some()) else { continue };
+            let is_along = |it: &&View| {
+                let has_all = first.dims.iter().all(|dim| it.axis(dim).is_some());
+                it.coord.name == name && has_all && it.dims.len() == first.dims.len()
+            };
+            // With `dim` first, the pieces lie end to end.
+            let mut order = first.dims.clone();
+            order.sort_by_key(|own| own != dim);
             let views = parts.iter().map(|part| part.labels.coords.iter().find(is_along));
             let Some(views) = views.collect::<Option<Vec<_>>>() else { continue };
             let (mut pieces, mut len) = (Vec::new(), 0);
-            for (coord, cells) in views.into_iter().map(View::opened) {
-                (bytes, len) = (bytes + coord.memory_bytes(), len + cells.cells());
+            let mut whole = Region::default();
+            for (coord, cells) in views.into_iter().map(|it| it.transposed(&order).opened()) {
+                (bytes, len) = (bytes + coord.memory_bytes(), len + cells.len(0));
+                whole = cells.with(0, 0..len);
                 check_bytes(bytes)?;
                 pieces.push(coord);
             }
             let refuse = |cause| error!(Invalid, "cannot join the coordinate {name:?}: {cause}");
-            labels.insert(join(&pieces).map_err(refuse)?, len);
+            labels
+                .coords
+                .push(View::new(join(&pieces).map_err(refuse)?, whole).transposed(&first.dims));
         }
         Ok(labels)
     }

@@ -24,7 +24,7 @@ const PARTS: &str = "halocline:total and count";
 
 impl Lowering<'_> {
     pub(super) fn bins(&mut self, input: &Value, bins: &Bins) -> Result<Value> {
-        let Bins { fold, ref keys, ref dims, min_count } = *bins;
+        let Bins { fold, ref keys, ref dims, min_count, exact } = *bins;
         ensure!(fold == Fold::Sum || min_count.is_none(), Invalid, "only a sum takes min_count");
         ensure!((1..limits::DIMS).contains(&keys.len()), Invalid, "bins takes 1 to 7 keys");
         let arguments =
@@ -36,7 +36,17 @@ impl Lowering<'_> {
         let (rest, along) = axes.split_at(line_start(&value, &axes, count));
 
         let (mut frame, mut inputs) = (value.frame(&mut self.graph), vec![value.operator]);
-        let mut results = vec![Axis::new(PARTS, 2)];
+        let wide = types::total(value.schema.dtype);
+        if exact {
+            let is_whole = !wide.is_float() && matches!(fold, Fold::Sum | Fold::Min | Fold::Max);
+            ensure!(
+                is_whole && min_count.is_none(),
+                Invalid,
+                "exact is for the sum, min or max of integers, with no min_count"
+            );
+            inputs[0] = frame.cast(value.operator, wide)?;
+        }
+        let mut results = vec![Axis::new(PARTS, 2 + u64::from(exact))];
         for (term, (binning, coord)) in terms.into_iter().zip(&binnings) {
             inputs.push(frame.cells(term)?);
             let is_free = value.schema.axis(&coord.name).is_err();
@@ -48,23 +58,30 @@ impl Lowering<'_> {
             Fold::Min | Fold::Count => Fold::Min,
             Fold::Max => Fold::Max,
         };
-        let kind = LineKind::Bins {
-            fold: partial,
-            keys: binnings.iter().map(|it| it.0.clone()).collect(),
+        let keys = binnings.iter().map(|it| it.0.clone()).collect();
+        let kind = match exact {
+            true => LineKind::IntegerBins { fold, keys },
+            false => LineKind::Bins { fold: partial, keys },
         };
         let mut lines =
             self.over_lines(&value, OverLines { kind, inputs, along: along.into(), results })?;
         binnings.into_iter().for_each(|(it, coord)| lines.labels.insert(coord, it.count() as u64));
 
         let rest = Vec::from_iter(rest.iter().map(|&axis| value.schema.dims[axis].clone()));
-        let mut part = |nth, fold| {
+        let mut part = |nth| {
             let mut part = lines.clone();
             part.select(PARTS, Pick::One(nth))?;
-            let part = self.arranged(&part, &value, "", axes[0])?;
-            let totals = Totals { dims: rest.clone(), ..Totals::default() };
-            if rest.is_empty() { Ok(part) } else { self.reduce(part, fold, &totals) }
+            self.arranged(&part, &value, "", axes[0])
         };
-        let (totals, mut counts) = (part(0, partial)?, part(1, Fold::Sum)?);
+        let (totals, counts) = (part(0)?, part(1)?);
+        if exact {
+            let parts = [totals, counts, part(2)?];
+            let totals = self.exact_totals(parts, fold, wide, &rest)?;
+            let dtype = if fold == Fold::Sum { wide } else { value.schema.dtype };
+            return self.unary(totals, Function::Cast(dtype));
+        }
+        let totals = self.over_rest(totals, partial, &rest)?;
+        let mut counts = self.over_rest(counts, Fold::Sum, &rest)?;
         if fold == Fold::Count {
             counts.labels.drop_units();
             return self.unary(counts, Function::Cast(DType::Int64));
@@ -80,6 +97,50 @@ impl Lowering<'_> {
         let total = frame.mask(is_enough, total)?;
         let operator = frame.cast(total, types::fractional(value.schema.dtype))?;
         Ok(result.with(&self.graph, operator))
+    }
+
+    /// Joins the totals of lines, over the dimensions that lines do not span.
+    fn over_rest(&mut self, totals: Value, fold: Fold, rest: &[String]) -> Result<Value> {
+        let over = Totals { dims: rest.into(), ..Totals::default() };
+        if rest.is_empty() { Ok(totals) } else { self.reduce(totals, fold, &over) }
+    }
+
+    /// The totals, as integers of a `wide` type, from the three results of [`LineKind::IntegerBins`].
+    fn exact_totals(
+        &mut self,
+        parts: [Value; 3],
+        fold: Fold,
+        wide: DType,
+        rest: &[String],
+    ) -> Result<Value> {
+        let array = |value| Argument::Array(Box::new(value));
+        let [high, counts, low] = parts;
+        let (high, [own_counts, low]) =
+            self.broadcast(&high, [&array(counts.clone()), &array(low)])?;
+        let mut frame = high.frame(&mut self.graph);
+        let halves = [frame.cast(high.operator, wide)?, frame.convert(low, wide)?];
+        let least = if wide.is_unsigned() { 0 } else { i64::MIN.into() };
+        let neutral = match fold {
+            Fold::Max => least,
+            Fold::Min => least + i128::from(u64::MAX),
+            _ => 0,
+        };
+        let choice = [
+            frame.truth(own_counts)?,
+            frame.map(Function::Add, &halves)?,
+            frame.number(Weak::Integer(neutral), wide)?,
+        ];
+        let of_lines = frame.map(Function::Where, &choice)?;
+        let totals = self.over_rest(high.with(&self.graph, of_lines), fold, rest)?;
+        if neutral == 0 {
+            return Ok(totals);
+        }
+        let counts = self.over_rest(counts, Fold::Sum, rest)?;
+        let (totals, [counts]) = self.broadcast(&totals, [&array(counts)])?;
+        let mut frame = totals.frame(&mut self.graph);
+        let choice = [frame.truth(counts)?, totals.operator, frame.number(Weak::Integer(0), wide)?];
+        let operator = frame.map(Function::Where, &choice)?;
+        Ok(totals.with(&self.graph, operator))
     }
 }
 

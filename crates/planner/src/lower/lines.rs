@@ -1,10 +1,10 @@
-//! Steps that need whole lines: `quantile`, `argmax` and its like, `polyfit` and `transform`.
+//! Steps that need whole lines: `quantile`, `argmax` and its like, `polyfit`, `transform` and `regrid`.
 
 use std::sync::Arc;
 
 use halocline_core::{
     Action, Coord, Cut, DType, Fold, Function, Index, LineKind, Lines, Polyfit, Pools, Quantile,
-    Region, Result, Totals, Transform, ensure, limits,
+    Region, Regrid, Result, Totals, Transform, ensure, limits,
 };
 
 use super::{
@@ -43,13 +43,14 @@ impl Lowering<'_> {
         let line = Vec::from_iter(along.iter().map(|&axis| schema.region.len(axis)));
         let made = Vec::from_iter(results.iter().map(|axis| axis.cells.end));
         check_line(Region::of_shape(&line).cells())?;
-        let (count, most) = (Region::of_shape(&made).cells(), limits::LINE_RESULTS);
+        let most = if kind == LineKind::Sparse { limits::LINE_CELLS } else { limits::LINE_RESULTS };
+        let count = Region::of_shape(&made).cells();
         ensure!(count <= most, Invalid, "a line has at most {most} results, not {count}");
         let is_across = |&axis: &usize| schema.dropped >> axis & 1 == 0 && !along.contains(&axis);
         let across = Vec::from_iter((0..schema.dims.len()).filter(is_across));
 
         let mut frame = value.frame(&mut self.graph);
-        for input in &mut inputs {
+        for input in &mut inputs[usize::from(matches!(kind, LineKind::IntegerBins { .. }))..] {
             *input = frame.cast(*input, types::inexact(frame.dtype(*input)))?;
         }
         let size = frame.dtype(inputs[0]).size() as u64;
@@ -239,6 +240,35 @@ impl Lowering<'_> {
         let mut found = self.reshaped(&found, Axis::all(&found))?;
         found.labels.attrs = attrs;
         self.unary(found, Function::Cast(dtype))
+    }
+
+    /// `regrid`: each line, times a sparse matrix.
+    pub(super) fn by_weights(&mut self, input: &Value, regrid: &Regrid) -> Result<Value> {
+        let Regrid { dims, rows, columns, weights, to } = regrid;
+        let matrix = [self.argument(rows)?, self.argument(columns)?, self.argument(weights)?];
+        let (value, matrix) = self.broadcast(input, matrix.each_ref())?;
+        let (along, count) =
+            (value.axes(dims)?, to.iter().map(|it| it.1).fold(1, u64::saturating_mul));
+        let most = limits::LINE_CELLS;
+        let fits = (1..limits::DIMS).contains(&to.len()) && (1..=most).contains(&count);
+        ensure!(
+            fits,
+            Invalid,
+            "a regrid step makes 1 to 7 dimensions, of 1 to {most} cells in all"
+        );
+        for (dim, _) in to {
+            let is_free = value.schema.axis(dim).is_err();
+            ensure!(is_free, Invalid, "the array already has a dimension {dim:?}");
+        }
+        let (mut frame, mut inputs) = (value.frame(&mut self.graph), vec![value.operator]);
+        for term in matrix {
+            inputs.push(frame.cells(term)?);
+        }
+        let (at, results) = (along[0], to.iter().map(|(dim, len)| Axis::new(dim, *len)).collect());
+        let over = OverLines { kind: LineKind::Sparse, inputs, along, results };
+        let results = self.over_lines(&value, over)?;
+        let result = self.arranged(&results, &value, "", at)?;
+        self.unary(result, Function::Cast(types::fractional(value.schema.dtype)))
     }
 
     pub(super) fn transform(&mut self, input: &Value, transform: &Transform) -> Result<Value> {

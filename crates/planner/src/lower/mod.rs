@@ -14,8 +14,10 @@ mod named;
 mod reductions;
 mod regrid;
 mod relabel;
+mod running;
 mod scans;
 mod select;
+mod statistics;
 mod take;
 mod variance;
 mod windows;
@@ -96,6 +98,7 @@ fn moves_labels(step: &Step) -> bool {
             | Roll { .. }
             | Pad(_)
             | Coarsen(_)
+            | Interp(_)
     )
 }
 
@@ -115,6 +118,8 @@ fn used_by(step: &Step) -> Vec<usize> {
         Step::Apply(Apply { others, .. }) | Step::Concat { others, .. } => others.iter().collect(),
         Step::Bins(bins) => bins.keys.iter().map(|key| &key.of).collect(),
         Step::Transform(transform) => vec![&transform.target_data],
+        Step::Var(it) | Step::Std(it) | Step::Average(it) => it.weights.iter().collect(),
+        Step::Regrid(it) => vec![&it.rows, &it.columns, &it.weights],
         _ => Vec::new(),
     };
     let place = |operand: &Operand| match operand {
@@ -208,6 +213,13 @@ impl Lowering<'_> {
                     Err(error!(Invalid, "keep_attrs takes an earlier step, as in {{\"step\": 0}}"))
                 }
             },
+            _ => self.analysis(input, step),
+        }
+    }
+
+    /// The steps that call functions by name, move cells, need whole lines, or give statistics.
+    fn analysis(&mut self, input: Value, step: &Step) -> Result<Value> {
+        match step {
             Step::Apply(apply) => self.apply(&input, apply),
             Step::Isin { values } => self.isin(input, values),
             Step::Coordinate { name } => self.coordinate(&input, name),
@@ -230,6 +242,14 @@ impl Lowering<'_> {
             Step::Polyfit(polyfit) => self.polyfit(&input, polyfit),
             Step::Transform(transform) => self.transform(&input, transform),
             Step::Bins(bins) => self.bins(&input, bins),
+            Step::Cumprod { dim, skipna } => self.cumprod(input, dim, *skipna),
+            Step::RollingExp(given) => self.rolling_exp(input, given),
+            Step::Cumidxmax { dim } => self.record(input, dim, ScanKind::Max),
+            Step::Cumidxmin { dim } => self.record(input, dim, ScanKind::Min),
+            Step::Var(given) => self.variance(&input, given, false),
+            Step::Std(given) => self.variance(&input, given, true),
+            Step::Average(given) => self.average(&input, given),
+            Step::Regrid(given) => self.by_weights(&input, given),
             _ => unreachable!("any other step is binary"),
         }
     }

@@ -21,21 +21,38 @@ pub struct Along {
 }
 
 impl Lowering<'_> {
-    pub(super) fn reduce(
-        &mut self,
-        mut value: Value,
-        fold: Fold,
-        totals: &Totals,
-    ) -> Result<Value> {
+    pub(super) fn reduce(&mut self, value: Value, fold: Fold, totals: &Totals) -> Result<Value> {
         ensure!(
             fold == Fold::Sum || totals.min_count.is_none(),
             Invalid,
             "only a sum takes min_count"
         );
+        let (cells, min_count) = (value.operator, totals.min_count.unwrap_or(1));
+        let mut result =
+            self.reduce_with(value, &totals.dims, totals.by.as_deref(), |frame, axes| {
+                if !frame.dtype(cells).is_float() {
+                    check_min_count(&frame.region, axes, min_count)?;
+                }
+                frame.totals(cells, fold, axes, min_count)
+            })?;
+        if fold == Fold::Count {
+            result.labels.drop_units();
+        }
+        Ok(result)
+    }
+
+    /// Takes dimensions away. `totals` reduces each axis in turn, and shrinks the frame's box.
+    pub(super) fn reduce_with(
+        &mut self,
+        mut value: Value,
+        dims: &[String],
+        by: Option<&str>,
+        totals: impl FnOnce(&mut Frame, &[Along]) -> Result<Id>,
+    ) -> Result<Value> {
         let layout = &self.graph.layout(value.stored("be reduced")?).clone();
-        let groups = totals.by.as_ref().map(|by| Groups::new(&value, by)).transpose()?;
+        let groups = by.map(|by| Groups::new(&value, by)).transpose()?;
         let dims = match &groups {
-            _ if !totals.dims.is_empty() => totals.dims.clone(),
+            _ if !dims.is_empty() => dims.to_vec(),
             Some(groups) => vec![groups.dim.clone()],
             None => value.dims(),
         };
@@ -61,11 +78,7 @@ impl Lowering<'_> {
             axes.push(Along { axis: 0, groups: None });
         }
         axes.sort_by_key(|along| std::cmp::Reverse(along.axis));
-        let min_count = totals.min_count.unwrap_or(1);
-        if !value.schema.dtype.is_float() {
-            check_min_count(&frame.region, &axes, min_count)?;
-        }
-        let mut operator = frame.totals(value.operator, fold, &axes, min_count)?;
+        let mut operator = totals(&mut frame, &axes)?;
         if let Some(groups) = &groups {
             operator = frame.with_empty_periods(operator, groups.axis, &groups.results())?;
             check_room(layout, &frame.region, groups)?;
@@ -75,9 +88,6 @@ impl Lowering<'_> {
             value.uncut.0[axis] = frame.region.0[axis].clone();
         }
         value.schema.region = frame.region;
-        if fold == Fold::Count {
-            value.labels.drop_units();
-        }
         Ok(value.with(&self.graph, operator))
     }
 }
@@ -212,12 +222,7 @@ impl Frame<'_> {
         if count.is_none() && has_room {
             let mean = self.reduce(cells, Fold::Mean, along, F64, 0)?;
             self.region = self.graph.operators[mean].wanted.clone();
-            let mut beside = |distance| {
-                let in_place = (0..self.region.rank()).map(|axis| Index::Along { axis, offset: 0 });
-                let mut indices: Vec<_> = in_place.collect();
-                indices[along.axis] = Index::Fixed(self.region.0[along.axis].start + distance);
-                self.spread(mean, &indices)
-            };
+            let mut beside = |distance| self.beside(mean, along.axis, distance);
             return Ok((beside(Reduce::SUM)?, beside(Reduce::COUNT)?));
         }
         let sum = self.reduce(cells, Fold::Sum, along, F64, 0)?;
@@ -229,6 +234,14 @@ impl Frame<'_> {
         Ok((sum, count))
     }
 
+    /// The further results of a reduction that lie some way past its own.
+    pub(super) fn beside(&mut self, reduction: Id, axis: usize, distance: u64) -> Result<Id> {
+        let in_place = (0..self.region.rank()).map(|axis| Index::Along { axis, offset: 0 });
+        let mut indices: Vec<_> = in_place.collect();
+        indices[axis] = Index::Fixed(self.region.0[axis].start + distance);
+        self.spread(reduction, &indices)
+    }
+
     fn reduce(
         &mut self,
         cells: Id,
@@ -237,7 +250,8 @@ impl Frame<'_> {
         output: DType,
         min_count: u64,
     ) -> Result<Id> {
-        let reduce = Reduce { fold, output, axis: *axis, min_count, groups: groups.clone() };
+        let reduce =
+            Reduce { fold: fold.into(), output, axis: *axis, min_count, groups: groups.clone() };
         self.add(Action::Reduce(reduce), &[cells], output)
     }
 }

@@ -17,6 +17,7 @@ use super::{
 use crate::{
     graph::{Id, check_size},
     inline,
+    labels::Described,
     types::{self, Weak},
     value::Value,
 };
@@ -144,6 +145,8 @@ impl Lowering<'_> {
         targets.iter().for_each(|(_, target)| bare.labels.drop_along(&target.name));
         bare.schema.dtype = DType::Float64;
         let mut result = self.listed(&bare, &lists)?;
+        let dims = Vec::from_iter(lists.iter().map(|list| list.from));
+        result.labels.adopt(labels_between(&value.labels.numbers_along(&dims), &spans, &[])?);
         for (_, target) in &targets {
             let (mut target, own) = (target.clone(), index_of(value, &target.name)?);
             if target.attrs.is_empty() {
@@ -179,6 +182,15 @@ impl Lowering<'_> {
         }
         frame.map(Function::Interpolate { widest: f64::INFINITY.to_bits() }, &arguments)
     }
+}
+
+/// As [`Lowering::between`], for coordinates.
+fn labels_between(labels: &Described, spans: &[Spans], outer: &[List]) -> Result<Described> {
+    let Some((Spans { ends, places }, inner)) = spans.split_first() else {
+        return labels.taken(outer);
+    };
+    let at = |end| labels_between(labels, inner, &[outer, std::slice::from_ref(end)].concat());
+    at(&ends[0])?.towards(&at(&ends[1])?, ends[0].to, places)
 }
 
 /// The two cells between which each new label lies.

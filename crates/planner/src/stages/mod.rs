@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 
 pub use explain::Explained;
 use halocline_core::{
-    Action, Fold, Formula, Gather, Operator, Reduce, Region, Result, Scan, ScanKind, Stored, Table,
-    ensure, limits,
+    Action, Formula, Gather, Operator, Reduce, ReduceKind, Region, Result, Scan, ScanKind, Stored,
+    Table, ensure, limits,
 };
 pub use traffic::has_thin_halo;
 
@@ -142,7 +142,7 @@ fn gathered(operator: &Operator) -> Option<(Id, &Gather)> {
 /// Such a sum must fail on any total that does not fit, even one that a later step leaves out.
 fn can_overflow(operator: &Operator, graph: &Graph) -> bool {
     let (Action::Scan(Scan { kind: ScanKind::Sum { .. }, axis, .. })
-    | Action::Reduce(Reduce { fold: Fold::Sum, axis, .. })) = operator.action
+    | Action::Reduce(Reduce { fold: ReduceKind::Sum, axis, .. })) = operator.action
     else {
         return false;
     };

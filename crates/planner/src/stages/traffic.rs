@@ -83,8 +83,12 @@ pub fn check_halo(operator: &Operator, graph: &Graph, layout: &Layout) -> Result
 /// Refuses a scan whose carries would not fit in a message.
 pub fn check_carry(operator: &Operator, layout: &Layout) -> Result<()> {
     let Action::Scan(Scan { kind, axis, .. }) = operator.action else { return Ok(()) };
-    let (reads, is_sum) = (operator.reads(), matches!(kind, ScanKind::Sum { .. }));
-    let size = if is_sum { TOTAL_BYTES as u64 } else { operator.dtype.size() as u64 };
+    let reads = operator.reads();
+    let size = match kind {
+        ScanKind::Sum { .. } => TOTAL_BYTES as u64,
+        ScanKind::Product { .. } | ScanKind::Decay { .. } => 2 * TOTAL_BYTES as u64,
+        _ => operator.dtype.size() as u64,
+    };
     let bytes = brick(layout, &reads).with(axis, 0..1).cells() * size;
     ensure!(
         bytes <= CARRY_BYTES || layout.positions(&reads).len(axis) == 1,

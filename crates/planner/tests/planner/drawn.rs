@@ -136,6 +136,11 @@ fn so_it_does_in_an_analysis() {
     agrees_with_the_reference(draw::analysis, check);
 }
 
+#[test]
+fn so_it_does_in_statistics() {
+    agrees_with_the_reference(draw::statistics, check);
+}
+
 fn agrees_with_the_reference(draw: draw::Drawer, check: fn(&Calculation, &[Source])) {
     for seed in 0..400 {
         let rng = &mut Rng::with_seed(seed);
@@ -181,6 +186,11 @@ fn spoil(rng: &mut Rng, json: &mut Value) {
 #[test]
 fn a_spoiled_plan_is_refused_or_is_sound() {
     survives_spoiling(draw::plan, check_plain);
+}
+
+#[test]
+fn so_are_spoiled_statistics() {
+    survives_spoiling(draw::statistics, check);
 }
 
 #[test]

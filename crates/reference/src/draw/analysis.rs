@@ -161,7 +161,7 @@ impl Draw<'_> {
     }
 
     /// An operand that the present result is sorted or searched by, and some of its values.
-    fn key(&mut self) -> Option<(Value, Vec<f64>)> {
+    pub(super) fn key(&mut self) -> Option<(Value, Vec<f64>)> {
         let mut values = Vec::new();
         let operand = self.aside(|draw| {
             let present = json!({"step": draw.steps.len() - 1});

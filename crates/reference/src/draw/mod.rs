@@ -5,6 +5,7 @@
 
 mod analysis;
 mod arrays;
+mod statistics;
 mod steps;
 
 pub use arrays::{companions, labelled};
@@ -24,15 +25,28 @@ pub struct Drawn {
 /// A plan of about this many operations on `source`, which may open any of `sources`. Every result
 /// stays on the grid of one of them.
 pub fn plan(rng: &mut Rng, source: &Array, sources: &Sources, operations: usize) -> Drawn {
-    draw(rng, source, sources, operations, false)
+    draw(rng, source, sources, operations, Range::Plain)
 }
 
 /// The same, but half of its operations call functions by name, move cells, or need whole lines.
 pub fn analysis(rng: &mut Rng, source: &Array, sources: &Sources, operations: usize) -> Drawn {
-    draw(rng, source, sources, operations, true)
+    draw(rng, source, sources, operations, Range::Analysis)
 }
 
-/// [`plan`] or [`analysis`].
+/// As [`analysis`], but half of its operations are variances, weighted means, products and their like.
+pub fn statistics(rng: &mut Rng, source: &Array, sources: &Sources, operations: usize) -> Drawn {
+    draw(rng, source, sources, operations, Range::Statistics)
+}
+
+/// The operations to draw from. New ones get a new range, so that each seed keeps its plan.
+#[derive(Clone, Copy, PartialEq)]
+enum Range {
+    Plain,
+    Analysis,
+    Statistics,
+}
+
+/// [`plan`], [`analysis`] or [`statistics`].
 pub type Drawer = fn(&mut Rng, &Array, &Sources, usize) -> Drawn;
 
 fn draw(
@@ -40,13 +54,13 @@ fn draw(
     source: &Array,
     sources: &Sources,
     operations: usize,
-    has_analysis: bool,
+    range: Range,
 ) -> Drawn {
     let plan = Plan::new(source, sources);
     let mut draw = Draw {
         rng,
         sources,
-        has_analysis,
+        range,
         most_cells: 3 * source.count().min(3000),
         plan,
         steps: Vec::new(),
@@ -63,7 +77,7 @@ fn draw(
 struct Draw<'a> {
     rng: &'a mut Rng,
     sources: &'a Sources,
-    has_analysis: bool,
+    range: Range,
     /// No result of an analysis grows past this.
     most_cells: usize,
     plan: Plan<'a>,
@@ -98,7 +112,7 @@ impl Draw<'_> {
         let is_first = self.steps.is_empty();
         let has_spread = self.plan.has_spread.take();
         let is_unwanted = match &result {
-            _ if !self.has_analysis => has_spread,
+            _ if self.range == Range::Plain => has_spread,
             Ok(branch) => !is_first && !self.is_manageable(&branch.array),
             Err(_) => false,
         };

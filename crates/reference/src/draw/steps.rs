@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use super::Draw;
+use super::{Draw, Range};
 use crate::{
     Array, DType,
     elementwise::{ARITHMETIC, BITWISE, COMPARISONS, UNARY},
@@ -14,7 +14,10 @@ const EDGES: [&str; 6] =
 
 impl Draw<'_> {
     pub(super) fn operation(&mut self) -> Option<Value> {
-        if self.has_analysis && self.rng.bool() {
+        if self.range == Range::Statistics && self.rng.bool() {
+            return self.statistic();
+        }
+        if self.range != Range::Plain && self.rng.bool() {
             return self.analysis();
         }
         match self.rng.u8(..20) {

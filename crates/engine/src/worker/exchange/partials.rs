@@ -1,6 +1,6 @@
 //! Arithmetic on *partials*, which are the totals and carries of scans and reductions.
 
-use halocline_core::{Action, BrickId, DType, Fold, Reduce, Scan, ScanKind};
+use halocline_core::{Action, BrickId, DType, Reduce, ReduceKind};
 use halocline_kernels::Reducer;
 
 use crate::{
@@ -49,10 +49,9 @@ pub fn dtype(plan: &FormulaPlan, operator: usize, term: Term) -> DType {
     let this = plan.operator(operator);
     match (&this.action, term) {
         (_, Term::Results(_)) => this.dtype,
-        (Action::Reduce(Reduce { fold: Fold::Min | Fold::Max, .. }), _) => this.dtype,
-        (Action::Scan(Scan { kind: ScanKind::Sum { .. }, .. }) | Action::Reduce(_), _) => {
-            DType::Float64
-        }
+        (Action::Reduce(Reduce { fold: ReduceKind::Min | ReduceKind::Max, .. }), _) => this.dtype,
+        (Action::Scan(scan), _) if !scan.kind.only_moves() => DType::Float64,
+        (Action::Reduce(_), _) => DType::Float64,
         _ => this.dtype,
     }
 }

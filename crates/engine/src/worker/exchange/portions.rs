@@ -66,6 +66,9 @@ pub fn divide(
 /// A portion's total in the making, over bricks that follow each other along the axis.
 pub struct Adding {
     reducer: Reducer,
+    /// How many inputs it has, and the tiles so far of several at one position.
+    inputs: usize,
+    waiting: Vec<u8>,
     axis: usize,
     /// The portion's lanes, through all the bricks so far.
     lanes: Vec<Region>,
@@ -81,13 +84,25 @@ impl Adding {
     /// `lanes` are the portion's lanes in the first brick.
     pub fn new(
         reducer: Reducer,
+        inputs: usize,
         axis: usize,
         lanes: Vec<Region>,
         groups: Range<u32>,
         seed: Option<Partial>,
     ) -> Self {
         let (passes, tallies, totals) = (VecDeque::new(), Vec::new(), Vec::new());
-        Self { reducer, axis, lanes, groups, seed, passes, tallies, totals }
+        Self {
+            reducer,
+            inputs,
+            waiting: Vec::new(),
+            axis,
+            lanes,
+            groups,
+            seed,
+            passes,
+            tallies,
+            totals,
+        }
     }
 
     /// Extends the lanes through a brick, and gives the boxes of it that have members of the groups.
@@ -119,7 +134,8 @@ impl Adding {
 
     /// Does about one tile's work, and says whether any is left.
     pub fn advance(&mut self) -> Result<bool> {
-        let Self { reducer, axis, lanes, groups, seed, passes, tallies, totals } = self;
+        let Self { reducer, inputs, waiting, axis, lanes, groups, seed, passes, tallies, totals } =
+            self;
         for (number, lane) in lanes.iter().enumerate().skip(tallies.len()) {
             let seed = seed.as_ref().map(|seed| &seed.lanes[number][..]);
             tallies.push(reducer.lane(lane, groups.clone(), seed));
@@ -131,7 +147,15 @@ impl Adding {
         let across = |cells: &Region| cells.with(*axis, 0..0).start();
         let has_more = pass.advance(|_, tile| {
             let lane = lanes.binary_search_by_key(&across(&tile.region), across);
-            tallies[lane.expect("the tile is in a lane")].feed(&tile.region, &tile.cells);
+            let tally = &mut tallies[lane.expect("the tile is in a lane")];
+            if *inputs == 1 {
+                return tally.feed(&tile.region, &tile.cells);
+            }
+            waiting.extend_from_slice(&tile.cells);
+            if waiting.len() == *inputs * tile.cells.len() {
+                tally.feed(&tile.region, waiting);
+                waiting.clear();
+            }
         })?;
         if !has_more {
             passes.pop_front();

@@ -125,7 +125,8 @@ impl<'a> ReduceOperator<'a> {
         let along = &cells.0[self.reduce.axis];
         let members = (along.start - self.origin()) as usize..(along.end - self.origin()) as usize;
         let groups = self.reduce.groups.as_ref().map(|groups| &groups[members]);
-        let input_key = inputs.part(plan.operator(operator).inputs[0]).key;
+        let keys = plan.operator(operator).inputs.iter().map(|&input| inputs.part(input).key);
+        let input_key = keys.reduce(|a, b| Digest::of_value(&(a, b))).expect("it has an input");
         let key = plan.cache_key(operator, "total", &cells, &(input_key, groups));
         let rounds = seed.as_ref().map_or(0, |seed| seed.rounds);
         if portion == Portion::Hash {
@@ -196,13 +197,14 @@ impl<'a> ReduceOperator<'a> {
         let lanes = portions::lanes(plan.layout(), axis, &plan.cells_read(operator, first)?)[lanes]
             .to_vec();
         let reducer = partials::reducer(plan, operator, self.reduce);
-        let mut adding = Adding::new(reducer, axis, lanes, groups, seed);
+        let operators = &plan.operator(operator).inputs;
+        let mut adding = Adding::new(reducer, operators.len(), axis, lanes, groups, seed);
         for inputs in bricks {
             let bounds = plan.cells_read(operator, inputs.brick())?;
             let boxes = adding.extend(plan.layout(), &bounds);
             if !boxes.is_empty() {
                 let opened = Opened::for_summary(inputs, context).await?;
-                let goal = Goal::Tiles { boxes, bounds, ascending: Some(axis) };
+                let goal = Goal::Inputs { operators: operators.clone(), boxes, bounds, axis };
                 adding.push(self.exchange.launch(opened, Purpose::Summary(goal)).await?.pass);
             }
         }

@@ -1,0 +1,187 @@
+"""Regridding by the weights that ESMF, or xESMF, has written to a file."""
+
+from __future__ import annotations
+
+import hashlib
+import math
+import os
+from collections.abc import Sequence
+from contextlib import suppress
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ._builder import Builder, names, narrowed
+from ._strict import Strict, flag
+from .array import Array
+from .client import Client
+from .errors import Gone, Invalid, NotFound
+
+if TYPE_CHECKING:
+    import xarray as xr
+
+    from .plan import Plan
+
+#: The cluster's limit on the cells of a line, which here are a map's weights.
+LINE_CELLS = 1 << 24
+#: A stored matrix has a row, a column and a weight in each of some layers of the source's map.
+PART, LAYER = "halocline:part", "halocline:layer"
+#: The attribute with the hash of a stored matrix, or of a stored grid.
+HASH = "weights_hash"
+
+
+class Regridder(Strict):
+    """A sparse matrix from one grid to another, which is stored on the cluster.
+
+    >>> regrid = halocline.Regridder(sst, one_degree, weights="conservative.nc")
+    >>> regrid(sst).mean("time").compute()
+    """
+
+    def __init__(
+        self,
+        source: Plan,
+        target: xr.Dataset | xr.DataArray | Plan | None = None,
+        *,
+        weights: str | os.PathLike[str] | xr.Dataset,
+        dims: Sequence[str] | None = None,
+        name: str | None = None,
+    ) -> None:
+        """
+        Args:
+            source: A stored array or a plan on the grid that the weights are from.
+            target: Has the new grid's `lat` and `lon`. Else the file's `yc_b` and `xc_b` are used.
+            weights: A NetCDF file on this machine, or a Dataset, with `row`, `col` and `S`.
+            dims: The source's dimensions, with the one that varies fastest in `col` last. Else
+                those of its `lat` and `lon`.
+            name: Stores the matrix as this array, and the new grid as `NAME.grid`. Else the name is
+                made from their hash, so the same weights are stored once.
+        """
+        import xarray as xr  # noqa: PLC0415 - xarray is slow to import.
+
+        if not isinstance(source, Builder):
+            raise Invalid("halocline.Regridder takes a plan or a stored array, and then a new grid")
+        file = weights if isinstance(weights, xr.Dataset) else xr.load_dataset(weights)
+        self._dims = _map_dims(source, "source") if dims is None else names(dims)
+        grid = _grid(_own_target(file) if target is None else target)
+        self._to = {str(dim): length for dim, length in grid.sizes.items()}
+        labels = {dim: source[dim] for dim in self._dims}
+        cells = _matrix(file, [it.size for it in labels.values()], grid.shape)
+        coords = {dim: it.variable for dim, it in labels.items() if dim in source.coords}
+        matrix = xr.DataArray(cells, coords, [PART, LAYER, *self._dims])
+        mark, client = _hash(matrix, grid), Client(source._session)
+        name = f"weights-{mark}" if name is None else name
+        self._matrix = _stored(client, name, matrix.assign_attrs({HASH: mark}), {PART: 1, LAYER: 1})
+        self._grid = _stored(client, f"{name}.grid", grid.assign_attrs({HASH: mark}), {})
+
+    def __call__(self, array: Plan, skipna: bool = False, na_thres: float = 1.0) -> Plan:
+        """The array on the new grid, whose dimensions come last. A cell with no weights is missing.
+
+        So is one that takes from a missing cell. With `skipna` those are left out, unless they have
+        more than the share `na_thres` of its weight.
+        """
+        if not isinstance(array, Builder):
+            raise Invalid("a Regridder takes a plan or a stored array; for a Dataset, use its map")
+        if lacked := [dim for dim in self._dims if dim not in array.dims]:
+            raise Invalid(f"the weights are for {', '.join(self._dims)}; there is no {lacked[0]!r}")
+        if not flag("skipna", skipna):
+            return self._product(array)
+        if not 0 <= na_thres <= 1:
+            raise Invalid(f"na_thres is from 0 to 1, not {na_thres}")
+        total = self._product(array.astype(float).fillna(0))
+        share = self._product(array.notnull().drop_attrs())
+        is_enough = share >= min(max(1 - na_thres, 1e-6), 1 - 1e-6)
+        return narrowed((total / share).where(is_enough), array.dtype)
+
+    def __repr__(self) -> str:
+        sizes = ", ".join(f"{dim}: {length}" for dim, length in self._to.items())
+        return f"<halocline.Regridder {self._matrix.name} to ({sizes})>"
+
+    def _product(self, array: Plan) -> Plan:
+        others = [dim for dim in array.dims if dim not in self._dims]
+        layers = array.expand_dims({LAYER: self._matrix.sizes[LAYER]})
+        layers = layers.transpose(*others, LAYER, *self._dims)
+        parts = enumerate(("rows", "columns", "weights"))
+        matrix = {part: array._operand(self._matrix.isel({PART: nth})) for nth, part in parts}
+        # The new dimensions may have the names of those that go.
+        to = [[f"halocline:{dim}", length] for dim, length in self._to.items()]
+        result = layers._then("regrid", dims=[LAYER, *self._dims], **matrix, to=to)
+        result = result.rename({f"halocline:{dim}": dim for dim in self._to})
+        # A result has the coordinates of all its operands.
+        return result.where(self._grid.drop_attrs(), result)
+
+
+def _places(grid: Any, side: str) -> list[str]:
+    """The names of a grid's latitude and longitude."""
+    known = getattr(grid, "variables", None) or getattr(grid, "coords", ())
+    for pair in (["lat", "lon"], ["latitude", "longitude"]):
+        if all(name in known for name in pair):
+            return pair
+    remedy = "give dims" if side == "source" else "rename its coordinates"
+    raise Invalid(f"the {side} has no lat and lon, or latitude and longitude; {remedy}")
+
+
+def _map_dims(grid: Any, side: str) -> list[str]:
+    """A grid's dimensions, in the order in which xESMF numbers its cells."""
+    return list(dict.fromkeys(str(dim) for name in _places(grid, side) for dim in grid[name].dims))
+
+
+def _own_target(file: xr.Dataset) -> xr.Dataset:
+    """The new grid, as `ESMF_RegridWeightGen` describes it."""
+    if not {"dst_grid_dims", "yc_b", "xc_b"} <= set(file.variables):
+        raise Invalid("the weights do not describe their new grid; give it as target")
+    shape = file["dst_grid_dims"].values[::-1]
+    dims = ["y", "x"] if len(shape) == 2 else ["cell"]
+    places = {"lat": file["yc_b"], "lon": file["xc_b"]}
+    return type(file)({k: (dims, it.values.reshape(shape), it.attrs) for k, it in places.items()})
+
+
+def _grid(target: Any) -> xr.DataArray:
+    """True in each cell of the new grid, with its coordinates."""
+    import xarray as xr  # noqa: PLC0415 - xarray is slow to import.
+
+    dims = _map_dims(target, "target")
+    along = [name for name in target.coords if set() < set(target[name].dims) <= set(dims)]
+    coords = {name: target[name].variable for name in [*_places(target, "target"), *along]}
+    return xr.DataArray(np.ones([target[dim].size for dim in dims], bool), coords, dims)
+
+
+def _matrix(file: xr.Dataset, source: Sequence[int], target: Sequence[int]) -> NDArray[np.float64]:
+    """The rows, columns and weights, counted from 0, in as many layers as they fill."""
+    if not all(name in file.variables and file[name].ndim == 1 for name in ("row", "col", "S")):
+        raise Invalid("ESMF's weights are the lists row, col and S, and the file lacks some")
+    sides = [("target", target, "row", "n_b", "dst"), ("source", source, "col", "n_a", "src")]
+    for side, shape, index, dim, prefix in sides:
+        cells, places = math.prod(shape), file[index].values
+        own = file.get(f"{prefix}_grid_dims")
+        if file.sizes.get(dim, cells) != cells or not np.all((places >= 1) & (places <= cells)):
+            raise Invalid(f"the weights are not for a {side} of {cells:,} cells, counted from 1")
+        if own is not None and own.size == len(shape) and list(own.values[::-1]) != list(shape):
+            due = own.values[::-1].tolist()
+            raise Invalid(f"the weights are for a {side} of shape {due}, not {list(shape)}")
+    weights = file["S"].values
+    if np.isinf(weights).any():
+        raise Invalid("some of the weights are infinite")
+    layers = max(-(-len(weights) // math.prod(source)), 1)
+    if (count := max(layers * math.prod(source), math.prod(target))) > LINE_CELLS:
+        raise Invalid(f"a map would need {count:,} cells at once, past the limit of {LINE_CELLS:,}")
+    matrix = np.zeros((3, layers * math.prod(source)))
+    matrix[:, : len(weights)] = file["row"].values - 1, file["col"].values - 1, weights
+    return matrix.reshape(3, layers, *source)
+
+
+def _hash(*arrays: xr.DataArray) -> str:
+    digest = hashlib.blake2b(digest_size=12)
+    for part in (it for array in arrays for it in (array, *array.coords.values())):
+        digest.update(repr((part.name, part.dims, part.shape, part.dtype, part.attrs)).encode())
+        cells = part.values
+        digest.update(cells.astype(str).tobytes() if cells.dtype == object else cells.tobytes())
+    return digest.hexdigest()
+
+
+def _stored(client: Client, name: str, array: xr.DataArray, chunks: dict[str, int]) -> Array:
+    """The version with these cells, by its number, so that a plan that reads it can be saved."""
+    with suppress(NotFound, Gone):
+        if (found := client.open(name)).attrs.get(HASH) == array.attrs[HASH]:
+            return client.open(name, found.version)
+    return client.open(name, client.put(name, array, chunks=chunks).version)
