@@ -1,8 +1,8 @@
 """A private network, in which each node has its own link to one switch."""
 
-import json
 import subprocess
 from ipaddress import IPv4Network
+from pathlib import Path
 
 #: Runs a command in new namespaces. Its processes, links and mounts all end with it.
 ISOLATE = ["unshare", "--map-root-user", "--net", "--pid", "--kill-child", "--mount-proc"]
@@ -34,9 +34,11 @@ class Link:
         _run(f"tc qdisc replace dev {self._name} root {queue}")
         _run(f"{self.enter} tc qdisc replace dev uplink root {queue}")
 
-    def bytes_sent(self) -> int:
-        [port] = json.loads(_run(f"ip -json -statistics link show {self._name}"))
-        return int(port["stats64"]["rx"]["bytes"])
+    def bytes_carried(self) -> tuple[int, int]:
+        """What the node has sent, and what it has received."""
+        ports = (line.split() for line in Path("/proc/net/dev").read_text().splitlines())
+        [port] = (port for port in ports if port[0] == f"{self._name}:")
+        return int(port[1]), int(port[9])
 
 
 def lay_links(count: int) -> list[Link]:

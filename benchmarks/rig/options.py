@@ -43,6 +43,7 @@ class Options:
     node_flags: list[str]
     job_flags: list[str]
     day_flags: list[str]
+    trace: bool
     save: Path | None
 
     @property
@@ -84,6 +85,7 @@ def parse() -> Options:
     add("--node-flags", type=shlex.split, default="--threads 2", help="for `halocline node`")
     add("--job-flags", type=shlex.split, default="", help="for `halocline run`")
     add("--day-flags", type=shlex.split, default="--rate 5 --jobs 300", help="for `bench day`")
+    add("--trace", action="store_true", help="print each disk's and link's rates twice a second")
     add("--save", type=Path, help="a file to which each run is added, as a line of JSON")
     options = Options(**vars(parser.parse_args()))
     for build in options.builds:

@@ -3,7 +3,7 @@
 import math
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -13,6 +13,7 @@ from .faults import striking
 from .jobs import JOBS, SHORT_FILL, Job, Json
 from .network import Link
 from .options import DAY, Options
+from .trace import tracing
 
 #: The limit allows for one whole copy of the output, and the parity that would survive two losses.
 OUTPUTS_IN_LIMIT = 1.25
@@ -55,6 +56,7 @@ def _conditions(cluster: Cluster, options: Options) -> Iterator[None]:
     with (
         cluster.limited(options.disk_rate, options.link_rate),
         striking(options.fault, cluster.nodes, options.fault_after),
+        tracing(cluster.nodes) if options.trace else nullcontext(),
     ):
         yield
 

@@ -23,7 +23,7 @@ def so_far(cluster: Cluster) -> Counter[str]:
             read=panel.read,
             read_directly=panel.read_directly,
             written=panel.written,
-            sent=node.link.bytes_sent(),
+            sent=node.link.bytes_carried()[0],
             kernel_read=int(kernel["read_bytes"]),
             kernel_written=int(kernel["write_bytes"]),
             cpu_ms=round(1000 * meter.cpu_seconds(pid)),
