@@ -90,14 +90,19 @@ impl Engine {
             }
             Message::GetRelayed(call) => reply(call, |call| self.worker.serve_relayed(call)).await,
             Message::GetSample(call) => reply(call, |call| self.reader.serve_sample(call)).await,
-            Message::GetContents(call) => match self.ingest.arriving_contents(&call) {
+            Message::GetContents(call) => match self
+                .ingest
+                .arriving_contents(&call)
+                .or_else(|| self.worker.fed_contents(&call))
+            {
                 Some(contents) => reply(call, |_| async { Ok(contents) }).await,
                 None => reply(call, |call| serve::contents(&self.local, call)).await,
             },
             Message::GetShard(call) => reply(call, |call| serve::shard(&self.local, call)).await,
-            Message::GetManifest(call) => {
-                reply(call, |call| serve::manifest(&self.local, call)).await
-            }
+            Message::GetManifest(call) => match self.worker.fed_manifest(&call) {
+                Some(manifest) => reply(call, |_| async { Ok(manifest) }).await,
+                None => reply(call, |call| serve::manifest(&self.local, call)).await,
+            },
             Message::Take(call) => reply(call, |call| self.ingest.take_upload(call)).await,
             Message::GetImported(call) => {
                 reply(call, |call| self.worker.serve_imported(call)).await

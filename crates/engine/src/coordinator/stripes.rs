@@ -89,7 +89,11 @@ pub fn of_stage(
     let racks = Racks::for_members(&members, copies as usize).for_stripes();
     let lanes = local.workers().cores().div_ceil(CORES_A_LANE);
     let stripes = plan(shards.collect(), &nodes, &racks, spec.layout.shard_count());
-    stripes.into_iter().map(|(stripe, nodes)| StripePlan { stripe, nodes, lanes }).collect()
+    let finish = |(stripe, nodes): (Stripe, _)| {
+        let source_bytes = stripe.members.iter().map(|&it| arrays.bytes_read(spec, it)).collect();
+        StripePlan { stripe, nodes, source_bytes, lanes }
+    };
+    stripes.into_iter().map(finish).collect()
 }
 
 /// Each stripe, with the node at each of its places. A shard that fits in none is left out.

@@ -137,6 +137,10 @@ pub struct Memory {
     pub kept_tiles: Budget,
     /// Rows of parity that are being made. It is taken before any other.
     pub rows: Budget,
+    /// As `inputs`, for the bricks that go into those rows.
+    pub folded_inputs: Budget,
+    /// Stored tiles that a holder keeps until all their voters have them. Nothing waits for it.
+    pub windows: Budget,
     /// Tiles from which a lost one is being rebuilt. Its holders wait only for `replies`.
     pub rebuilds: Budget,
     /// Totals, carries and rims that others may ask for again.
@@ -159,6 +163,8 @@ impl Memory {
             replies: Budget::new(sixteenths(1)),
             kept_tiles: Budget::new(sixteenths(4)),
             rows: Budget::new(sixteenths(5)),
+            folded_inputs: Budget::new(sixteenths(3)),
+            windows: Budget::new(sixteenths(2)),
             rebuilds: Budget::new(sixteenths(2)),
             memo_bytes: bytes / 16 * 3,
             read_early: Budget::new(sixteenths(1) / 2),
@@ -173,7 +179,8 @@ impl Memory {
         let shared = shared.chain([&self.inputs, &self.buffers]).map(|it| &it.all);
         let plain =
             [&self.clients, &self.replies, &self.kept_tiles, &self.read_early, &self.taken_early];
-        let reserved: u64 = shared.chain(plain).map(Budget::reserved).sum();
+        let striped = [&self.rows, &self.folded_inputs, &self.windows, &self.rebuilds];
+        let reserved: u64 = shared.chain(plain).chain(striped).map(Budget::reserved).sum();
         self.bytes.saturating_sub(reserved + self.memo_bytes)
     }
 

@@ -3,6 +3,7 @@
 mod bricks;
 mod budget;
 mod health;
+mod line;
 mod locks;
 mod peers;
 mod rims;
@@ -19,6 +20,7 @@ use halocline_catalog::Catalog;
 use halocline_core::{Digest, ErrorKind, Peer, Placement, ReplicaSet, Result, error};
 use halocline_platform::{Account, Platform, Share, Workers};
 use halocline_store::{Store, Totals};
+pub use line::Line;
 pub use locks::{KeyLock, KeyLocks};
 pub use peers::Peers;
 pub use row_heads::{RowHead, RowHeads};

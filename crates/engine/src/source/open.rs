@@ -10,6 +10,7 @@ use std::{
     collections::BTreeMap,
     iter::repeat,
     mem,
+    sync::Arc,
     task::{Context, Poll, ready},
 };
 
@@ -54,7 +55,7 @@ pub struct OpenBrick {
     /// Whether it is a [`LoadedBrick`], whose tiles have all arrived, in memory that another has reserved.
     is_loaded: bool,
     /// Where all its tiles come from, if it is the source of a striped shard.
-    relay: Option<Relay>,
+    relay: Option<Arc<Relay>>,
 }
 
 /// The tile of a read that was `Pending`.

@@ -13,11 +13,18 @@ pub struct StripePlan {
     pub stripe: Stripe,
     /// By place: each member's holder, and then the keepers.
     pub nodes: Vec<NodeId>,
+    /// By data place, the size of what the member is made from.
+    pub source_bytes: Vec<u64>,
     /// How many of a member's bricks each of its voters makes at a time.
     pub lanes: usize,
 }
 
 impl StripePlan {
+    /// How many of a member's bricks are under way on a voter: one in each lane, and one behind it.
+    pub fn bricks_at_once(&self) -> usize {
+        2 * self.lanes
+    }
+
     pub fn holders(&self) -> &[NodeId] {
         &self.nodes[..self.stripe.members.len()]
     }

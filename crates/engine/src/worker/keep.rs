@@ -34,7 +34,7 @@ struct Keeper<'a> {
     maker: &'a Maker,
     parity: Parity,
     shard: ShardId,
-    /// By data place. See [`StripePlan::lanes`].
+    /// By data place. See [`StripePlan::bricks_at_once`].
     lanes: Vec<Semaphore>,
 }
 
@@ -51,7 +51,7 @@ struct Findings {
 pub async fn keep(
     context: &Context,
     maker: &Maker,
-    StripePlan { stripe, nodes, lanes }: &StripePlan,
+    plan @ StripePlan { stripe, nodes, lanes, .. }: &StripePlan,
     bricks: Vec<Vec<BrickId>>,
 ) -> Result<Vec<(Outline, Folded)>> {
     let Context { local, id, resources, .. } = context;
@@ -63,7 +63,7 @@ pub async fn keep(
         maker,
         parity: Parity::BOTH[which],
         shard,
-        lanes: bricks.iter().map(|_| Semaphore::new(*lanes)).collect(),
+        lanes: bricks.iter().map(|_| Semaphore::new(plan.bricks_at_once())).collect(),
     };
     let (mut rows, mut members) = (Manifest::default(), vec![Findings::default(); bricks.len()]);
     let (mut stored_bytes, mut attestation) = (0, Attestation::default());

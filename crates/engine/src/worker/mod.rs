@@ -41,6 +41,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use halocline_core::{Counters, Result, error};
+use halocline_store::{Contents, Manifest};
 
 use self::{exchange::AnswerMemo, makers::Services, opinions::Opinions, runs::Runs};
 use crate::{
@@ -48,10 +49,9 @@ use crate::{
     local::LocalNode,
     reader::Reader,
     replicator::Replicator,
-    source::Relay,
     wire::{
-        Assignment, EncodedCells, GetHalo, GetImported, GetOpinion, GetPartial, GetRelayed,
-        HaloReply, Opinion, PackedPartial, Release, Report,
+        Assignment, EncodedCells, GetContents, GetHalo, GetImported, GetManifest, GetOpinion,
+        GetPartial, GetRelayed, HaloReply, Opinion, PackedPartial, Release, Report,
     },
 };
 
@@ -135,10 +135,19 @@ impl Worker {
     }
 
     pub(crate) async fn serve_relayed(&self, call: GetRelayed) -> Result<Vec<Bytes>> {
-        match self.runs.wait_for(call.run).await?.relay(call.stretch.shard.index) {
-            Some(Relay::Here(feed)) => feed.take(call.stretch, call.taker).await,
+        match self.runs.wait_for(call.run).await?.feed(call.stretch.shard.index) {
+            Some(feed) => feed.take(call.stretch, call.taker).await,
             _ => Err(error!(Unavailable, "this node does not hold that shard")),
         }
+    }
+
+    /// A keeper needs these two before it can start, by when its holder's disk has a long queue.
+    pub(crate) fn fed_manifest(&self, call: &GetManifest) -> Option<Manifest> {
+        self.runs.find_map(|run| run.fed_manifest(call.shard, call.hash))
+    }
+
+    pub(crate) fn fed_contents(&self, call: &GetContents) -> Option<Contents> {
+        self.runs.find_map(|run| run.feed(call.shard.index)?.contents((call.shard, call.entry)))
     }
 
     /// Acts as a witness: computes again what another node is about to give out.

@@ -12,7 +12,8 @@ use std::{
 
 use bytes::Bytes;
 use futures::FutureExt;
-use halocline_core::{BrickId, Counters, Result, ShardId, error, panics};
+use halocline_core::{BrickId, Counters, Digest, Result, ShardId, error, panics};
+use halocline_store::Manifest;
 use tokio::{
     sync::{Notify, OnceCell},
     time::timeout,
@@ -27,11 +28,11 @@ use super::{
 };
 use crate::{
     Phase,
-    source::Relay,
+    source::Feed,
     timeouts,
     wire::{
-        Folded, Loan, Outline, Outlook, Report, RunId, Sealed, Setup, ShardTask, Spec, TaskNumber,
-        TaskState, Vote,
+        Folded, Loan, Outline, Outlook, Report, RunId, Sealed, Setup, ShardTask, Spec, StripePlan,
+        TaskNumber, TaskState, Vote,
     },
 };
 
@@ -165,8 +166,13 @@ impl Run {
         keep(&self.context, &self.maker, plan, bricks.into_values().collect()).await
     }
 
-    pub fn relay(&self, shard: u32) -> Option<&Relay> {
-        self.context.stripes.relay(shard)
+    pub fn feed(&self, shard: u32) -> Option<&Feed> {
+        self.context.stripes.relay(shard)?.feed()
+    }
+
+    /// The manifest of a shard that this node feeds to keepers, if it has been read.
+    pub fn fed_manifest(&self, shard: ShardId, hash: Digest) -> Option<Manifest> {
+        self.feed(shard.index).and_then(|_| self.context.sources.known_manifest(shard, hash))
     }
 
     async fn perform(self: Arc<Self>, shard: ShardId, task: ShardTask) {
@@ -211,11 +217,10 @@ impl Run {
         };
         self.context.progress.note_bricks(shard.index, bricks.len());
         self.maker.choose_disk(shard, &bricks);
-        let at_once = match (self.context.stripes.of(shard.index), self.relay(shard.index)) {
-            (Some(plan), Some(Relay::Here(_))) => plan.lanes,
-            _ => self.context.local.workers().cores() + 3,
-        };
-        self.maker.order(&mut bricks, at_once);
+        let held = self.feed(shard.index).and(self.context.stripes.of(shard.index));
+        let lanes = held.map_or(self.context.local.workers().cores() + 3, |plan| plan.lanes);
+        let at_once = held.map_or(lanes, StripePlan::bricks_at_once);
+        self.maker.order(&mut bricks, lanes);
         self.context.resources.line_up(shard.index, &bricks);
         let make = |brick| self.maker.make(shard, brick).boxed();
         let sealed = seal(&self.context, shard, bricks, at_once, make).await?;

@@ -29,6 +29,10 @@ impl Runs {
         self.table.borrow().get(&id).cloned()
     }
 
+    pub fn find_map<T>(&self, find: impl Fn(&Arc<Run>) -> Option<T>) -> Option<T> {
+        self.table.borrow().values().find_map(find)
+    }
+
     /// Finds a run for another worker, whose assignment may have arrived before this node's.
     pub async fn wait_for(&self, id: RunId) -> Result<Arc<Run>> {
         self.services.local.catalog.ensure_not_stalled()?;

@@ -1,28 +1,28 @@
 //! A brick whose tiles come through a [`Relay`].
 
-use std::iter::repeat;
+use std::{iter::repeat, sync::Arc};
 
 use bytes::Bytes;
 use futures::{
-    FutureExt, StreamExt,
+    StreamExt,
     stream::{self, BoxStream},
 };
 
 use super::{OpenBrick, Run, run_length};
 use crate::{
-    source::relay::{Relay, STRETCHES_AHEAD},
+    source::relay::{Relay, STRETCHES_AHEAD, spawn},
     wire::{Relayed, STRETCH_BYTES},
 };
 
 impl OpenBrick {
     /// Has its tiles come through a relay, even if this node has a copy. Call it before any are read.
-    pub fn take_from(&mut self, relay: Relay) {
+    pub fn take_from(&mut self, relay: Arc<Relay>) {
         (self.relay, self.own, self.source.voters) = (Some(relay), None, None);
     }
 
     pub(super) fn stream_from(
         &self,
-        relay: Relay,
+        relay: Arc<Relay>,
         positions: impl Iterator<Item = Vec<u64>>,
     ) -> BoxStream<'static, Vec<(u64, Bytes)>> {
         let all = self.run(positions.map(|it| self.contents.number(&it) as u64).collect());
@@ -32,7 +32,7 @@ impl OpenBrick {
         let fetch = move |run: Run| {
             let (source, relay) = (source.clone(), relay.clone());
             // A task of its own goes on while the pass is busy.
-            let (fetching, tiles) = async move {
+            spawn(async move {
                 let stretch = Relayed { shard: source.shard, entry, tiles: run.tiles.clone() };
                 let tiles = match relay.get(&source.local, stretch, &source.account).await {
                     Some(tiles) => tiles,
@@ -42,10 +42,7 @@ impl OpenBrick {
                     }
                 };
                 run.tiles.into_iter().zip(tiles.into_iter().chain(repeat(Bytes::new()))).collect()
-            }
-            .remote_handle();
-            tokio::spawn(fetching);
-            tiles
+            })
         };
         stream::iter(runs).map(fetch).buffered(STRETCHES_AHEAD).fuse().boxed()
     }

@@ -4,14 +4,12 @@
 //! brick's voters therefore come to it at about the same time, and can [share](crate::sharing) its
 //! reading. A brick that is not ready holds up no other.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::atomic::{AtomicU32, Ordering::Relaxed},
-};
+use std::collections::BTreeMap;
 
 use halocline_core::BrickId;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+
+use crate::local::Line;
 
 /// How many of its shard's bricks come before a brick, and that shard's number.
 type Place = (usize, u32);
@@ -19,18 +17,7 @@ type Place = (usize, u32);
 #[derive(Default)]
 pub struct Lineup {
     places: Mutex<BTreeMap<BrickId, Place>>,
-    waiting: watch::Sender<BTreeSet<Place>>,
-    /// Tells apart several passes over one brick.
-    arrivals: AtomicU32,
-}
-
-/// A brick waits until this is dropped.
-struct Waiting<'a>(&'a Lineup, Place);
-
-impl Drop for Waiting<'_> {
-    fn drop(&mut self) {
-        self.0.waiting.send_if_modified(|waiting| waiting.remove(&self.1));
-    }
+    line: Line<Place>,
 }
 
 impl Lineup {
@@ -46,26 +33,12 @@ impl Lineup {
     /// Waits for a `turn`, and stands back whenever an earlier brick wants one too.
     pub async fn in_order<F: Future>(&self, brick: BrickId, turn: impl Fn() -> F) -> F::Output {
         let Some(place) = self.place(brick) else { return turn().await };
-        self.at(place, turn).await
+        self.line.wait(place, turn).await
     }
 
     /// The same in the order of the bricks' numbers.
     pub async fn by_number<F: Future>(&self, brick: BrickId, turn: impl Fn() -> F) -> F::Output {
-        self.at((brick.0 as usize, self.arrivals.fetch_add(1, Relaxed)), turn).await
-    }
-
-    async fn at<F: Future>(&self, place: Place, turn: impl Fn() -> F) -> F::Output {
-        self.waiting.send_if_modified(|waiting| waiting.insert(place));
-        let (_waiting, mut news) = (Waiting(self, place), self.waiting.subscribe());
-        let is_first = |waiting: &BTreeSet<Place>| waiting.first().is_none_or(|&it| it >= place);
-        loop {
-            drop(news.wait_for(is_first).await);
-            tokio::select! {
-                biased;
-                turn = turn() => return turn,
-                _ = news.wait_for(|waiting| !is_first(waiting)) => {}
-            }
-        }
+        self.line.wait((brick.0 as usize, 0), turn).await
     }
 }
 

@@ -121,6 +121,12 @@ impl Sources {
         manifest.ok_or_else(|| error!(Unavailable, "this node does not keep brick {brick}"))
     }
 
+    /// A shard's manifest, if it has been read.
+    pub fn known_manifest(&self, shard: ShardId, hash: Digest) -> Option<Manifest> {
+        let (_, lazy) = self.at(shard.index).into_iter().find(|(_, it)| it.hash == hash)?;
+        lazy.manifest.get().cloned()
+    }
+
     /// Finds a brick in a shard.
     pub async fn find(&self, manifest: &LazyManifest, brick: BrickId) -> Result<StoredBrick> {
         Ok(StoredBrick { shard: manifest.shard, entry: self.read(manifest).await?.entry(brick)? })

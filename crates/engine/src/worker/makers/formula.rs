@@ -17,6 +17,7 @@ use super::{
 use crate::{
     Phase,
     local::{Reservation, Row},
+    source::Lane,
     worker::{
         balance::PendingTerm,
         context::{Context, Made, Origin},
@@ -32,6 +33,7 @@ use crate::{
 struct Place<'a> {
     column_turn: Option<ColumnTurn<'a>>,
     ticket: Option<Ticket<'a>>,
+    lane: Option<Lane>,
 }
 
 pub struct FormulaMaker {
@@ -60,19 +62,26 @@ impl FormulaMaker {
         // A rerun links most bricks and finds most totals stored. So it does not wait for the brick
         // before it in its column, and it fetches the cells of halos only if it turns out to need them.
         let previous = self.reuse.previous_output(brick);
-        let (place, halos) = match previous {
-            Some(_) => (Place::default(), HaloFetch::Later),
-            None => (self.take_place(brick).await, HaloFetch::Now),
-        };
-
-        let _memory = self.reserve_inputs(brick).await;
-        let total = place.ticket.as_ref().map(|_| self.exchange.summarise_ahead(brick));
-        let inputs = join(self.gather_inputs(brick, halos), OptionFuture::from(total)).await.0?;
-        let (key, term) = (plan.brick_key(brick, inputs.output_key()), PendingTerm::of(&inputs));
-
-        let _lock = self.reuse.lock(key.cache_key).await;
-        let deciding = BrickPlan::decide(&self.context, &self.reuse, shard, key, inputs, previous);
-        let ((placed, mut imprint), origin) = match deciding.await? {
+        let preparing = Box::pin(async {
+            let (place, halos) = match previous {
+                Some(_) => (Place::default(), HaloFetch::Later),
+                None => (self.take_place(brick).await, HaloFetch::Now),
+            };
+            let memory = self.reserve_inputs(brick).await;
+            let total = place.ticket.as_ref().map(|_| self.exchange.summarise_ahead(brick));
+            let inputs =
+                join(self.gather_inputs(brick, halos), OptionFuture::from(total)).await.0?;
+            let (key, term) =
+                (plan.brick_key(brick, inputs.output_key()), PendingTerm::of(&inputs));
+            let lock = self.reuse.lock(key.cache_key).await;
+            let deciding =
+                BrickPlan::decide(&self.context, &self.reuse, shard, key, inputs, previous);
+            Ok((deciding.await?, key, term, place, (lock, memory)))
+        });
+        let (lane, (decided, key, term, place, _held)) =
+            stripes.enter(shard.index, preparing).await?;
+        let place = Place { lane, ..place };
+        let ((placed, mut imprint), origin) = match decided {
             BrickPlan::Link(placed) => ((placed, Imprint::default()), Origin::Linked),
             BrickPlan::Partial { work, stale, kept } => {
                 let purpose = Purpose::Redo(stale.clone());
@@ -93,13 +102,19 @@ impl FormulaMaker {
 
     /// Computes all of a brick, and adds it to a row of parity at this place.
     pub async fn fold(&self, brick: BrickId, row: &Row, place: usize) -> Result<Made> {
-        let Context { local, plan, resources, progress, .. } = &*self.context;
-        let column_turn = self.exchange.column_turn(brick).await;
-        let _memory = self.reserve_inputs(brick).await;
-        let inputs = self.gather_inputs(brick, HaloFetch::Now).await?;
-        let (key, term) = (plan.brick_key(brick, inputs.output_key()), PendingTerm::of(&inputs));
-        let opened = Opened::new(inputs, &self.context, resources.output_account()).await?;
-        let work = local.workers().io(|| Work::of(opened)).await;
+        let Context { local, plan, resources, progress, stripes, .. } = &*self.context;
+        let preparing = Box::pin(async {
+            let column_turn = self.exchange.column_turn(brick).await;
+            let bytes = self.exchange.input_bytes(brick, &[self.plan.root()]);
+            let memory = local.memory.folded_inputs.reserve(bytes).await;
+            let inputs = self.gather_inputs(brick, HaloFetch::Now).await?;
+            let (key, term) =
+                (plan.brick_key(brick, inputs.output_key()), PendingTerm::of(&inputs));
+            let opened = Opened::new(inputs, &self.context, resources.output_account()).await?;
+            Ok((local.workers().io(|| Work::of(opened)).await, key, term, column_turn, memory))
+        });
+        let (_lane, (work, key, term, column_turn, _memory)) =
+            stripes.enter(plan.layout().shard_of(brick), preparing).await?;
         let purpose = Purpose::Output(plan.cells_of(brick));
         let (output, promised) = self.launch(work, purpose, None, column_turn.as_ref()).await?;
         if let Some(column_turn) = column_turn {
@@ -122,9 +137,9 @@ impl FormulaMaker {
         let column_turn = self.exchange.column_turn(brick).await;
         // The voters of a striped shard keep to its relay's order, and not to the queue's.
         if self.context.stripes.of(self.plan.layout().shard_of(brick)).is_some() {
-            return Place { column_turn, ticket: None };
+            return Place { column_turn, ..Place::default() };
         }
-        Place { column_turn, ticket: self.exchange.ticket(brick).await }
+        Place { column_turn, ticket: self.exchange.ticket(brick).await, lane: None }
     }
 
     /// Waits for whatever the brick needs from other nodes.
@@ -165,7 +180,7 @@ impl FormulaMaker {
         work: Work,
         purpose: Purpose,
         kept: Option<Inheritance>,
-        Place { column_turn, ticket }: Place<'_>,
+        Place { column_turn, ticket, lane }: Place<'_>,
     ) -> Result<(Placed, Imprint)> {
         let Context { resources, progress, stripes, .. } = &*self.context;
         let (output, promised) = self.launch(work, purpose, kept, column_turn.as_ref()).await?;
@@ -177,8 +192,8 @@ impl FormulaMaker {
         }
         let _phase = progress.enter(key.brick, Phase::Computing);
         let imprint = stripes.of(shard.index).map(|_| Arc::<Mutex<Imprint>>::default());
-        let placed =
-            write(&self.context, shard, key, output.imprinting(key, imprint.clone()), turn).await?;
+        let output = output.imprinting(key, imprint.clone()).in_lane(lane);
+        let placed = write(&self.context, shard, key, output, turn).await?;
         Ok((placed, imprint.map(|imprint| *imprint.lock()).unwrap_or_default()))
     }
 }

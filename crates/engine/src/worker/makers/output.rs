@@ -18,6 +18,7 @@ use tokio::sync::oneshot;
 
 use crate::{
     local::Producer,
+    source::Lane,
     wire::hash_lanes,
     worker::{
         exchange::{Launched, PromisedTotal, pass_bytes},
@@ -81,6 +82,7 @@ pub struct Output {
     kept: Option<Inheritance>,
     host: Arc<dyn Host>,
     imprint: Option<(Key, Arc<Mutex<Imprint>>)>,
+    _lane: Option<Lane>,
 }
 
 impl Output {
@@ -91,7 +93,12 @@ impl Output {
         kept: Option<Inheritance>,
         host: Arc<dyn Host>,
     ) -> Self {
-        Self { launched, totals, slab_keys, kept, host, imprint: None }
+        Self { launched, totals, slab_keys, kept, host, imprint: None, _lane: None }
+    }
+
+    /// Has it keep a lane until its last tile is made. The next brick does not wait for the disk.
+    pub fn in_lane(self, lane: Option<Lane>) -> Self {
+        Self { _lane: lane, ..self }
     }
 
     /// Has it add each tile that it makes to an imprint of the brick with this key.

@@ -1,0 +1,177 @@
+//! The holder's side of a relay.
+//!
+//! It reads each stretch when any voter first asks for it, and keeps it until all have it. A voter
+//! that is a whole window ahead waits. If the window does not move, the others go on without the
+//! laggard, and each of its stretches is read again.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use futures::{
+    FutureExt,
+    future::{RemoteHandle, Shared},
+};
+use halocline_core::{NodeId, Result, ShardId};
+use halocline_platform::Account;
+use halocline_store::{Brick, Contents, Entry, Reach, Stretch};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{OnceCell, watch},
+    time::timeout,
+};
+
+use super::{PATIENCE, Pace, STRETCHES_AHEAD, spawn};
+use crate::{
+    local::{LocalNode, Reservation},
+    wire::Relayed,
+};
+
+/// The stretches by which one pass may be ahead of another, while the node has room for them.
+const WINDOW: usize = 32;
+/// The bricks that stay open, for each lane.
+const OPEN_BRICKS: usize = 4;
+
+pub struct Feed {
+    local: LocalNode,
+    account: Account,
+    voters: BTreeSet<NodeId>,
+    lanes: usize,
+    pace: Arc<Pace>,
+    /// The latest bricks, oldest first. Opening one waits for the disk's whole queue.
+    bricks: Mutex<VecDeque<((ShardId, Entry), Opening)>>,
+    state: watch::Sender<State>,
+}
+
+type Opening = Arc<OnceCell<Mutex<Brick>>>;
+type Reading = Shared<RemoteHandle<Result<Vec<Bytes>>>>;
+
+#[derive(Default)]
+struct State {
+    /// Oldest first.
+    kept: VecDeque<Kept>,
+    /// The voters that are not waited for, until they ask for a stretch that is still kept.
+    laggards: BTreeSet<NodeId>,
+}
+
+struct Kept {
+    name: Relayed,
+    /// The voters that have yet to take it.
+    left: BTreeSet<NodeId>,
+    reading: Reading,
+    _memory: Option<Reservation>,
+}
+
+impl Feed {
+    /// The feed of a shard whose voters each make this many of its bricks at a time.
+    pub fn new(
+        local: &LocalNode,
+        keepers: &[NodeId],
+        lanes: usize,
+        pace: Pace,
+        account: &Account,
+    ) -> Self {
+        Self {
+            local: local.clone(),
+            account: account.clone(),
+            voters: keepers.iter().copied().chain([local.me().id]).collect(),
+            lanes,
+            pace: pace.into(),
+            bricks: Mutex::default(),
+            state: watch::Sender::default(),
+        }
+    }
+
+    /// Gives a voter a stretch.
+    pub async fn take(&self, name: Relayed, taker: NodeId) -> Result<Vec<Bytes>> {
+        let stretch = Arc::new(self.locate(&name).await?);
+        let (mut changes, mut has_waited) = (self.state.subscribe(), false);
+        loop {
+            let mut reading = None;
+            self.state.send_if_modified(|state| {
+                let found = state.find(&name, taker);
+                reading = found.or_else(|| self.begin(state, (&name, &stretch), taker, has_waited));
+                reading.is_some()
+            });
+            if let Some(reading) = reading {
+                return reading.await;
+            }
+            has_waited = timeout(PATIENCE, changes.changed()).await.is_err();
+        }
+    }
+
+    /// A brick's index, if the brick is open.
+    pub fn contents(&self, brick: (ShardId, Entry)) -> Option<Contents> {
+        let bricks = self.bricks.lock();
+        let (_, opening) = bricks.iter().find(|(open, _)| *open == brick)?;
+        Some(opening.get()?.lock().contents().clone())
+    }
+
+    async fn locate(&self, &Relayed { shard, entry, ref tiles }: &Relayed) -> Result<Stretch> {
+        let (opening, account) = (self.opening((shard, entry)), self.account.clone());
+        let open =
+            || self.local.store.blocking(move |it| Ok(it.brick(shard, entry, &account)?.into()));
+        Ok(opening.get_or_try_init(open).await?.lock().stretch(tiles))
+    }
+
+    fn opening(&self, brick: (ShardId, Entry)) -> Opening {
+        let mut bricks = self.bricks.lock();
+        if let Some((_, opening)) = bricks.iter().find(|(open, _)| *open == brick) {
+            return opening.clone();
+        }
+        let opening = Opening::default();
+        bricks.push_back((brick, opening.clone()));
+        if bricks.len() > OPEN_BRICKS * self.lanes {
+            bricks.pop_front();
+        }
+        opening
+    }
+
+    /// Starts to read a stretch, unless its taker is too far ahead.
+    fn begin(
+        &self,
+        state: &mut State,
+        (name, stretch): (&Relayed, &Arc<Stretch>),
+        taker: NodeId,
+        has_waited: bool,
+    ) -> Option<Reading> {
+        if state.laggards.contains(&taker) {
+            return Some(self.read(stretch.clone()));
+        }
+        let _memory = self.local.memory.windows.try_reserve(stretch.memory_bytes());
+        let window = if _memory.is_some() { WINDOW } else { STRETCHES_AHEAD };
+        if state.kept.len() >= window * self.lanes {
+            if has_waited {
+                state.laggards.extend(state.kept[0].left.iter().filter(|&&voter| voter != taker));
+            }
+            let unwanted = state.kept.iter().position(|it| it.left.is_subset(&state.laggards));
+            state.kept.remove(unwanted.or(has_waited.then_some(0))?);
+        }
+        let (reading, left) = (self.read(stretch.clone()), &self.voters - &[taker].into());
+        state.kept.push_back(Kept { name: name.clone(), left, reading: reading.clone(), _memory });
+        Some(reading)
+    }
+
+    fn read(&self, stretch: Arc<Stretch>) -> Reading {
+        let (store, pace) = (self.local.store.clone(), self.pace.clone());
+        let reading = async move { store.read_stretch(stretch, Reach::Exact).await };
+        spawn(async move { pace.in_turn(reading).await }).shared()
+    }
+}
+
+impl State {
+    /// Takes a stretch that is kept.
+    fn find(&mut self, name: &Relayed, taker: NodeId) -> Option<Reading> {
+        let at = self.kept.iter().position(|kept| kept.name == *name)?;
+        let Kept { left, reading, .. } = &mut self.kept[at];
+        let reading = reading.clone();
+        left.remove(&taker);
+        if left.is_empty() {
+            self.kept.remove(at);
+        }
+        self.laggards.remove(&taker);
+        Some(reading)
+    }
+}
