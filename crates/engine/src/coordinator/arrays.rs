@@ -167,6 +167,13 @@ impl Arrays {
         spec.reads.keys().filter_map(|array| self.0[array].located.sizes.get(&shard)).sum()
     }
 
+    /// How much of that is on a node's own disk.
+    pub fn bytes_on(&self, spec: &Spec, shard: u32, node: NodeId) -> u64 {
+        let arrays = spec.reads.keys().map(|array| &self.0[array].located);
+        let held = arrays.filter(|it| it.placement.replicas(shard).iter().any(|it| it.id == node));
+        held.filter_map(|it| it.sizes.get(&shard)).sum()
+    }
+
     /// Where any node can borrow what one shard of a stage is made from.
     pub fn loan(&self, spec: &Spec, shard: u32) -> Loan {
         let lend = |&array: &Stored| {

@@ -19,6 +19,7 @@ mod budget;
 mod costs;
 mod edit;
 mod fan_out;
+mod holders;
 mod inspect;
 mod job;
 mod observers;

@@ -3,13 +3,14 @@
 //! A holder reads and writes its shards, and sends their source twice. A keeper receives all the
 //! source of its stripe. A job waits for its busiest disk or link, so both are evened out in bytes.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::cmp::Reverse;
 
 use halocline_catalog::{Member, Racks};
 use halocline_core::{NodeId, Stripe};
 
 use super::{
     arrays::{Arrays, StageSetup},
+    holders,
     roll::member,
 };
 use crate::{local::LocalNode, timeouts, wire::StripePlan};
@@ -22,7 +23,7 @@ const SPARES: usize = 2;
 pub const LEAST_NODES: usize = 2 + Stripe::PARITIES + SPARES;
 /// A node works on about twelve shards at once, and so keeps this many cores busy with one brick of each.
 const CORES_A_LANE: usize = 8;
-/// How often every shard is looked at again, unless nothing improves sooner.
+/// How often every pair of stripes is evened out.
 const SWEEPS: usize = 8;
 
 /// A shard that may go into a stripe.
@@ -79,10 +80,13 @@ pub fn of_stage(
     let mut nodes = Vec::from_iter(fit.map(|peer| peer.id));
     // Groups take nodes in turn, so each gets its part of every rack.
     nodes.sort_by_key(|&node| (member(&members, node).map(|it| &it.rack), node));
-    let candidate = |index| Candidate {
-        index,
-        bytes: arrays.bytes_read(spec, index).max(1),
-        nodes: spec.placement.replica_set(index, copies).members().iter().map(|it| it.id).collect(),
+    let candidate = |index| {
+        let replicas = spec.placement.replica_set(index, copies);
+        let mut nodes = Vec::from_iter(replicas.members().iter().map(|it| it.id));
+        // Two voters of a striped source only borrow it, and would have nothing to relay.
+        let most = nodes.iter().map(|&node| arrays.bytes_on(spec, index, node)).max();
+        nodes.retain(|&node| Some(arrays.bytes_on(spec, index, node)) == most);
+        Candidate { index, bytes: arrays.bytes_read(spec, index).max(1), nodes }
     };
     let shards = spec.layout.shards(&spec.stage.output).into_iter();
     let shards = shards.filter(|&index| heirs.replicas(index).is_empty()).map(candidate);
@@ -106,7 +110,8 @@ fn plan(
     shards.iter_mut().for_each(|shard| shard.nodes.retain(|node| nodes.contains(node)));
     shards.retain(|shard| !shard.nodes.is_empty());
     shards.sort_by_key(|shard| Reverse(shard.bytes));
-    choose_holders(&mut shards);
+    let holders = holders::choose(shards.iter().map(|shard| (shard.bytes, &shard.nodes[..])));
+    shards.iter_mut().zip(holders).for_each(|(shard, holder)| shard.nodes = vec![holder]);
     // Stripes stay within groups of nodes, so that three losses seldom meet in one.
     let groups = (nodes.len() / (MOST_MEMBERS + Stripe::PARITIES + SPARES)).max(1);
     let drafts = (0..groups).flat_map(|group| {
@@ -122,45 +127,6 @@ fn plan(
         (Stripe { number, members, period }, draft.nodes().collect())
     };
     (0..).zip(drafts).map(finish).collect()
-}
-
-/// Puts each shard's holder first among its nodes.
-fn choose_holders(shards: &mut [Candidate]) {
-    let (mut loads, mut offered) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
-    for (at, shard) in shards.iter_mut().enumerate() {
-        shard.nodes.sort_by_key(|node| loads.get(node).copied());
-        shard.nodes.iter().for_each(|&node| offered.entry(node).or_default().push(at));
-        *loads.entry(shard.holder()).or_default() += i128::from(shard.bytes);
-    }
-    // Gives the change in the sum of the squared loads. Doing it again undoes it.
-    let mut pass = |shard: &mut Candidate, to: usize| {
-        let bytes = i128::from(shard.bytes);
-        let mut add = |node, bytes: i128| {
-            let load: &mut i128 = loads.entry(node).or_default();
-            *load += bytes;
-            bytes * (2 * *load - bytes)
-        };
-        shard.nodes.swap(0, to);
-        add(shard.nodes[to], -bytes) + add(shard.holder(), bytes)
-    };
-    // A node has few shards, so one that takes a shard must usually pass another on.
-    for at in (0..shards.len()).cycle().take(SWEEPS * shards.len()) {
-        'choices: for to in 1..shards[at].nodes.len() {
-            let change = pass(&mut shards[at], to);
-            let taker = shards[at].holder();
-            for &other in &offered[&taker] {
-                let choices =
-                    if shards[other].holder() == taker { shards[other].nodes.len() } else { 0 };
-                for onward in 0..choices {
-                    if change + pass(&mut shards[other], onward) < 0 {
-                        continue 'choices;
-                    }
-                    pass(&mut shards[other], onward);
-                }
-            }
-            pass(&mut shards[at], to);
-        }
-    }
 }
 
 /// Deals the shards that a group holds into as few stripes as they fit in.
@@ -304,7 +270,7 @@ mod tests {
                 }
             }
             let fair = shards.iter().map(|shard| shard.bytes).sum::<u64>() / 12;
-            assert!(held.iter().all(|&bytes| bytes < fair * 110 / 100), "{held:?}");
+            assert!(held.iter().all(|&bytes| bytes < fair * 104 / 100), "{held:?}");
             assert!(kept.iter().all(|&bytes| bytes < 2 * fair * 102 / 100), "{kept:?}");
         }
     }
