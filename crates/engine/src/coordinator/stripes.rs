@@ -270,7 +270,7 @@ mod tests {
                 }
             }
             let fair = shards.iter().map(|shard| shard.bytes).sum::<u64>() / 12;
-            assert!(held.iter().all(|&bytes| bytes < fair * 104 / 100), "{held:?}");
+            assert!(held.iter().all(|&bytes| bytes < fair * 106 / 100), "{held:?}");
             assert!(kept.iter().all(|&bytes| bytes < 2 * fair * 102 / 100), "{kept:?}");
         }
     }

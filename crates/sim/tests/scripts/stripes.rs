@@ -9,6 +9,7 @@ use std::sync::{
 };
 
 use halocline_catalog::{Job, Located, Version};
+use halocline_core::Stripe;
 use halocline_engine::Striping;
 use halocline_sim::{Client, Cluster, STRIPE_SEEDS, Setup, repaired, run, run_flawed, suspects};
 use serde_json::json;
@@ -143,6 +144,50 @@ fn two_nodes_may_lose_power_in_mid_job() {
             boot_all(&cluster);
         });
     }
+}
+
+/// The two that die have a shard's source, whose third copy is on one of its keepers.
+#[test]
+fn only_the_stripes_that_lose_a_keeper_dissolve() {
+    let cluster = striping();
+    play(&cluster, async |client, source| {
+        let (healthy, ..) = striped(client, &source).await;
+        let (sources, plan) = (locate(&cluster, &source).await, locate(&cluster, &healthy).await);
+        let nodes = |of: &Located, shard| {
+            Vec::from_iter(of.placement.replicas(shard).iter().map(|it| cluster.node_at(&it.addr)))
+        };
+        let keepers = |stripe: &Stripe| stripe.parities().map(|it| nodes(&plan, it)[0]);
+        let members = plan.stripes.iter().flat_map(|it| it.members.iter().map(move |&at| (it, at)));
+        let mut choices = members.map(|(stripe, shard)| -> (Vec<_>, Vec<_>) {
+            nodes(&sources, shard).into_iter().partition(|node| keepers(stripe).contains(node))
+        });
+        let (keeper, victims) = choices.find(|(keepers, _)| keepers.len() == 1).unwrap();
+        let is_kept = |stripe: &&Stripe| keepers(stripe).iter().all(|it| !victims.contains(it));
+        let standing = plan.stripes.iter().filter(is_kept).count();
+
+        client.remove("b", true).await;
+        client.entry.set(Some(keeper[0]));
+        let doomed = Vec::from_iter(victims.iter().map(|&node| cluster.machines[node].clone()));
+        on_reached(&cluster, move |_, step| {
+            if step == "brick.half_written" {
+                doomed.iter().filter(|it| !it.is_down()).for_each(|it| it.crash());
+            }
+        });
+        let (output, job) = derive(client, &source, &json!([{"op": "abs"}])).await;
+        assert_eq!((job.fence, locate(&cluster, &output).await.stripes.len()), (1, standing));
+        on_reached(&cluster, |_, _| {});
+        boot_all(&cluster);
+    });
+}
+
+#[test]
+fn a_striped_source_is_relayed_by_its_holders() {
+    let cluster = striping();
+    play(&cluster, async |client, source| {
+        let (first, ..) = striped(client, &source).await;
+        let (_, job) = derive(client, &first, &json!([{"op": "abs"}])).await;
+        assert!(job.stats.counts["bytes_sent"] < first.schema.bytes() * 5 / 2, "{job:?}");
+    });
 }
 
 #[test]

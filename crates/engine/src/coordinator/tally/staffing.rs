@@ -85,7 +85,9 @@ impl Tally<'_> {
         let copies = self.copies_of(shard);
         let (want, is_wanted) = match shard.decision {
             Decision::Tied => return None,
-            Decision::Pending => (Want::Maker, hopeful < self.votes_wanted(shard)),
+            Decision::Pending => {
+                (Want::Maker, hopeful < self.votes_wanted(shard) || self.lacks_writer(shard))
+            }
             _ if self.holders(shard).next().is_none() => (Want::Maker, hopeful == 0),
             _ if receipts < copies => (Want::Holder, receipts + hopeful < copies),
             // Heirs come last, or one in a crowded rack would take a substitute's place.
@@ -117,7 +119,9 @@ impl Tally<'_> {
         let sources = shard.plan.sources.iter().filter(|it| member(&self.members, it.id).is_some());
         match want {
             Want::Heir => self.unasked_heirs(shard).collect(),
-            Want::Maker if !self.may_be_made_anywhere(shard) => sources.collect(),
+            Want::Maker if !self.may_be_made_anywhere(shard) => {
+                sources.filter(|it| !self.has_other_place(shard, it.id)).collect()
+            }
             Want::Maker | Want::Holder => sources.chain(self.takers(shard)).collect(),
         }
     }
@@ -128,6 +132,7 @@ impl Tally<'_> {
     fn may_be_made_anywhere(&self, shard: &Shard) -> bool {
         let is_down = |it: &&Member| !it.alive || !self.answers(it.peer.id);
         shard.ballot.voters().len() > 0
+            || self.has_keepers_outlived_holder(shard)
             || self.live(shard).any(|(node, task)| task.is_working() && self.is_replaced(node))
             || shard.plan.task == ShardTask::Generate
                 && self.hopeful(shard).next().is_none()

@@ -58,6 +58,22 @@ impl Tally<'_> {
         keepers.any(|&keeper| shard.folded_by(keeper).is_none())
     }
 
+    /// Whether too few nodes are storing a shard that has keepers. Their votes would settle it in the
+    /// end, but they store nothing, and a node that starts only then would hold up the whole job.
+    pub(super) fn lacks_writer(&self, shard: &Shard) -> bool {
+        let folds = |node| matches!(shard.tasks[&node].order, ShardTask::Fold(_));
+        let sealed = self.live(shard).filter(|(_, it)| matches!(it.state, TaskState::Sealed(_)));
+        let writers = self.hopeful(shard).filter(|&node| !folds(node)).count() + sealed.count();
+        shard.tasks.keys().copied().any(folds) && writers < self.copies_of(shard)
+    }
+
+    /// If so, it was not the shard's cells that killed its holder.
+    pub(super) fn has_keepers_outlived_holder(&self, shard: &Shard) -> bool {
+        let Some(plan) = &shard.plan.stripe else { return false };
+        let lost = shard.tasks.keys().filter(|&&node| self.roll.verdict(node).is_lost());
+        lost.count() == 1 && plan.keepers().iter().all(|&keeper| self.keeps_well(shard, keeper))
+    }
+
     /// Whether a node has, or may get, another place in a shard's stripe.
     pub(super) fn has_other_place(&self, shard: &Shard, node: NodeId) -> bool {
         let mut members = shard.plan.stripe.iter().flat_map(|plan| self.members_of(plan));

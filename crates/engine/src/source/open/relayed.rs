@@ -17,7 +17,9 @@ use crate::{
 impl OpenBrick {
     /// Has its tiles come through a relay, even if this node has a copy. Call it before any are read.
     pub fn take_from(&mut self, relay: Arc<Relay>) {
-        (self.relay, self.own, self.source.voters) = (Some(relay), None, None);
+        // If the relay fails, a keeper's own copy may be the only one that is left.
+        self.source.is_held |= self.own.take().is_some();
+        (self.relay, self.source.voters) = (Some(relay), None);
     }
 
     pub(super) fn stream_from(
