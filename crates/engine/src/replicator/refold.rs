@@ -10,18 +10,19 @@ use halocline_store::{
     parity::{Folder, Parity},
 };
 
-use super::copy::Copy;
+use super::{Restorer, copy::Copy};
 use crate::{
     local::{LocalNode, Row},
     source::{OpenBrick, Places},
 };
 
-/// Writes the rows that this node lacks of a parity shard, and gives the shard's manifest. Unless
-/// that is `known`, it cannot tell which those are, and writes them all.
+/// Gives a parity shard the rows that it lacks, and returns its manifest, which may be `known`.
+/// A row that this node has for another version is linked, so that they go on sharing it.
 pub async fn refold(
     local: &LocalNode,
     shard: ShardId,
     known: Option<Manifest>,
+    restorer: &Restorer,
     account: &Account,
 ) -> Result<Manifest> {
     let Places { stripe, mut shards, own } = Places::of(local, shard, account).await?;
@@ -36,13 +37,35 @@ pub async fn refold(
     }
     let mut manifest = known.unwrap_or_default();
     rows.retain(|row, _| !manifest.0.get(row).is_some_and(|&entry| local.store.has(shard, entry)));
-    for (number, entries) in rows {
+    let fold = async |number: BrickId| {
         let open = async |place: usize| {
             let member = shards[place].0.clone().striped(true);
-            OptionFuture::from(entries[place].map(|entry| member.open(entry))).await.transpose()
+            OptionFuture::from(rows[&number][place].map(|it| member.open(it))).await.transpose()
         };
         let bricks = try_join_all((0..shards.len()).map(open)).await?;
-        manifest.0.insert(number, write(local, (shard, number), parity, bricks, account).await?);
+        write(local, (shard, number), parity, bricks, account).await
+    };
+    let mut alike = Vec::new();
+    for (&number, entries) in &rows {
+        let keys = Vec::from_iter(entries.iter().map(|it| it.unwrap_or_default().key));
+        let key = parity.key(number, &keys);
+        let entry = match local.store.find(key.cache_key).filter(|(entry, _)| entry.key == key) {
+            Some((entry, holder)) if restorer.check(holder, entry).await.is_some() => {
+                alike.push((entry, holder));
+                entry
+            }
+            _ => fold(number).await?,
+        };
+        manifest.0.insert(number, entry);
+    }
+    // Bricks with the same keys may have other bytes, which only the manifest's hash can show.
+    let are_same = manifest.hash() == hash;
+    for (entry, holder) in alike {
+        if are_same {
+            restorer.link((entry, holder), entry, shard).await?;
+        } else {
+            manifest.0.insert(entry.key.brick, fold(entry.key.brick).await?);
+        }
     }
     ensure!(manifest.hash() == hash, Corrupt, "a parity that was made again failed its checksum");
     Ok(manifest)

@@ -70,7 +70,6 @@ pub struct RepairState {
 
 struct Restorers {
     of_copies: Restorer,
-    /// It shares no files, since parity covers a tile's bytes and not just its cells.
     of_places: Restorer,
 }
 
@@ -175,7 +174,7 @@ impl Replicator {
             replicator: self,
             restorers: restorers.get_or_insert_with(|| Restorers {
                 of_copies: Restorer::new(&self.local, &account, true),
-                of_places: Restorer::new(&self.local, &account, false),
+                of_places: Restorer::new(&self.local, &account, true).for_places(),
             }),
             head: Mutex::default(),
             budget: Budget::new(BUDGET_BYTES),
@@ -253,7 +252,7 @@ impl Queue<'_> {
     async fn refold(&self, shard: ShardId, known: Option<Manifest>) -> Result<()> {
         let (local, account) = (&self.replicator.local, errand(REPAIR_USER));
         let _room = self.budget.reserve(BUDGET_BYTES).await;
-        let manifest = refold(local, shard, known, &account).await;
+        let manifest = refold(local, shard, known, &self.restorers.of_places, &account).await;
         if manifest.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt) {
             self.replicator.check_members(shard).await?;
         }

@@ -4,9 +4,9 @@
 
 use std::collections::BTreeSet;
 
-use halocline_core::{ErrorKind, Result, ShardId};
+use halocline_core::{ErrorKind, Result, ShardId, Stripe};
 use halocline_platform::Account;
-use halocline_store::{Brick, Contents, Entry, Inheritance, Store};
+use halocline_store::{Brick, Buffer, Contents, Entry, Inheritance, Store, parity::StoredForm};
 use parking_lot::Mutex;
 
 use super::copy::write_copy;
@@ -22,6 +22,8 @@ pub struct Restorer {
     account: Account,
     /// Whether a brick may share the files of other shards.
     may_share: bool,
+    /// Whether its shards are places of stripes, which need certain bytes and not just certain cells.
+    is_for_places: bool,
     /// The bricks that it has written or read through. Hundreds of versions may share one, and it
     /// is checked once.
     sound: Mutex<BTreeSet<(ShardId, Entry)>>,
@@ -34,9 +36,15 @@ impl Restorer {
             local: local.clone(),
             account: account.clone(),
             may_share,
+            is_for_places: false,
             sound: Mutex::default(),
             rim: None,
         }
+    }
+
+    /// The same for places of stripes.
+    pub fn for_places(self) -> Self {
+        Self { is_for_places: true, ..self }
     }
 
     /// The same for one brick, whose rim is to be cut if it is copied.
@@ -75,7 +83,10 @@ impl Restorer {
     /// Copies an open brick, but for the tiles that it can share with the last of its line.
     pub async fn copy(&self, brick: OpenBrick, into: ShardId) -> Result<u64> {
         let (entry, contents) = (brick.entry(), brick.contents().clone());
-        let inheritance = self.inheritance(entry, &contents).await;
+        let inheritance = match self.inheritance(entry, &contents).await {
+            Some(all) if self.is_for_places => self.covered_part(all, entry, contents, into).await,
+            all => all,
+        };
         write_copy(&self.local, brick, into, inheritance, self.rim.clone(), &self.account).await
     }
 
@@ -97,7 +108,39 @@ impl Restorer {
     async fn share(&self, entry: Entry, into: ShardId) -> Option<u64> {
         let from @ (held, holder) = self.local.store.holder(entry).filter(|_| self.may_share)?;
         self.check(holder, held).await?;
+        // A row's cells decide its bytes.
+        if self.is_for_places && !Stripe::is_parity(into.index) {
+            let forms = self.local.read_forms(holder, held, &self.account).await.ok()?;
+            self.covered_forms(entry, into).await.filter(|covered| *covered == forms)?;
+        }
         Some(self.link(from, entry, into).await.ok()?.stored_bytes())
+    }
+
+    /// The forms that a member's tiles must have. None if no parity says, or if it is itself one.
+    async fn covered_forms(&self, entry: Entry, into: ShardId) -> Option<Vec<StoredForm>> {
+        let member = (!Stripe::is_parity(into.index)).then_some(into)?;
+        let source = Source::rebuilt(&self.local, member, &self.account);
+        source.covered_forms(entry.key.brick).await.ok()
+    }
+
+    /// Those of some tiles that have the very bytes which a member's parity covers.
+    async fn covered_part(
+        &self,
+        Inheritance { mut brick, mut tiles }: Inheritance,
+        entry: Entry,
+        contents: Contents,
+        into: ShardId,
+    ) -> Option<Inheritance> {
+        let covered = self.covered_forms(entry, into).await?;
+        let choosing = self.local.store.blocking(move |_| {
+            let mut cells = Buffer::default();
+            tiles.retain(|position| {
+                let form = brick.form(position, &mut cells);
+                form.is_ok_and(|form| covered.get(contents.number(position)) == Some(&form))
+            });
+            Ok(Inheritance { brick, tiles })
+        });
+        choosing.await.ok().filter(|it| !it.tiles.is_empty())
     }
 
     /// If the peers cannot give all of a brick, this node's damaged copy gives what it can. The
@@ -135,7 +178,7 @@ impl Restorer {
     }
 
     /// None unless all of a brick is sound.
-    async fn check(&self, holder: ShardId, entry: Entry) -> Option<()> {
+    pub(super) async fn check(&self, holder: ShardId, entry: Entry) -> Option<()> {
         if !self.has_checked(holder, entry) {
             self.local.check_brick(holder, entry, &self.account).await.ok()?;
             self.sound.lock().insert((holder, entry));

@@ -105,7 +105,7 @@ impl Source {
         let own = self.local.store.blocking(move |store| read(store, shard, hash));
         let sent = async {
             let call = GetManifest { shard, hash };
-            checked_manifest(self.ask_or_rebuild(&call, |it| it.manifest(self)).await?, hash)
+            checked_manifest(self.ask_or_rebuild(&call, Rebuilder::manifest).await?, hash)
         };
         self.own_or_sent(own, sent).await
     }
@@ -121,7 +121,7 @@ impl Source {
             return Ok(brick);
         }
         let call = GetContents { shard: self.shard, entry };
-        let contents = self.ask_or_rebuild(&call, |it| it.contents(self, entry.key.brick));
+        let contents = self.ask_or_rebuild(&call, move |it, of| it.contents(of, entry.key.brick));
         self.open_sent(entry, contents.await?)
     }
 

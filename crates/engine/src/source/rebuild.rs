@@ -83,16 +83,24 @@ impl Peers {
 
 impl Source {
     /// What a peer answers, or what is rebuilt if the peers fail, are silent or are slow.
-    pub(super) async fn ask_or_rebuild<'a, C: Call>(
-        &'a self,
-        call: &'a C,
-        rebuild: impl FnOnce(&'a Rebuilder) -> BoxFuture<'a, Result<C::Reply>>,
+    ///
+    /// Rebuilding holds locks and memory that the whole node shares, so it runs as a task of its own.
+    /// A caller that reads ahead may leave this future unpolled while it waits for those very things.
+    pub(super) async fn ask_or_rebuild<C: Call>(
+        &self,
+        call: &C,
+        rebuild: impl for<'a> FnOnce(&'a Rebuilder, &'a Self) -> BoxFuture<'a, Result<C::Reply>>
+        + Send
+        + 'static,
     ) -> Result<C::Reply> {
         let Some(rebuilder) = &self.rebuilder else { return self.ask(call).await };
-        self.local
-            .peers
-            .any_or(self.peers.clone(), call, || rebuild(rebuilder), &self.account)
-            .await
+        let start = || {
+            let (rebuilder, source) = (rebuilder.clone(), self.clone());
+            let (task, rebuilt) = async move { rebuild(&rebuilder, &source).await }.remote_handle();
+            tokio::spawn(task);
+            rebuilt.boxed()
+        };
+        self.local.peers.any_or(self.peers.clone(), call, start, &self.account).await
     }
 
     /// The forms of a member's brick's tiles that its parity covers, by number.
@@ -192,7 +200,7 @@ impl Rebuilder {
     }
 
     /// The shard's manifest. The caller must check its hash.
-    pub fn manifest<'a>(&self, source: &'a Source) -> BoxFuture<'a, Result<Manifest>> {
+    pub fn manifest<'a>(&'a self, source: &'a Source) -> BoxFuture<'a, Result<Manifest>> {
         Box::pin(async move {
             let places = Places::of(&source.local, source.shard, &source.account).await?;
             let read_all = |parity, rows: Manifest| async move {
@@ -226,7 +234,7 @@ impl Rebuilder {
     pub fn tiles<'a>(
         &'a self,
         source: &'a Source,
-        run: &'a Run,
+        run: Run,
     ) -> BoxFuture<'a, Result<Vec<StoredTile>>> {
         Box::pin(async move {
             let brick = match run.brick {

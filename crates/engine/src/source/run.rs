@@ -9,6 +9,7 @@ use crate::{
     wire::{BATCH_TILES, GetTiles, Named, StoredTile},
 };
 
+#[derive(Clone)]
 pub struct Run {
     pub brick: Named,
     pub dtype: DType,
@@ -104,7 +105,8 @@ impl Source {
     /// Has a peer send a run.
     pub(super) async fn fetch(&self, run: &Run, must_check: bool) -> Result<Vec<StoredTile>> {
         let call = self.call_for(run, must_check);
-        let sent = self.ask_or_rebuild(&call, |it| it.tiles(self, run)).await?;
+        let wanted = run.clone();
+        let sent = self.ask_or_rebuild(&call, |it, of| it.tiles(of, wanted)).await?;
         ensure!(
             run.is_covered_by(&sent),
             Corrupt,

@@ -30,6 +30,13 @@ impl Attestation {
     }
 }
 
+impl Parity {
+    /// The key of its row with this number, whose data places have these keys.
+    pub fn key(self, row: BrickId, members: &[Key]) -> Key {
+        row::key(self, row, members)
+    }
+}
+
 /// A row that is being made. After any failure it must be dropped, since a tile cannot be taken out.
 pub struct Folder {
     parity: Parity,
@@ -107,7 +114,7 @@ impl Folder {
     pub fn key(&self, row: BrickId) -> Option<Key> {
         let keys =
             self.members.iter().map(|it| it.as_ref().map_or(Some(Key::default()), |it| it.key));
-        Some(row::key(self.parity, row, &keys.collect::<Option<Vec<_>>>()?))
+        Some(self.parity.key(row, &keys.collect::<Option<Vec<_>>>()?))
     }
 
     /// Adds a member's stored tile, and gives its form.

@@ -1,12 +1,16 @@
 //! Stripes that lose nodes, or have too few left.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use halocline_catalog::{DesiredState, Version};
 use halocline_engine::Striping;
+use halocline_platform::sim::Machine;
 use halocline_sim::{Client, Cluster, Setup, decode_stripes, repaired, settled};
 
 use super::{boot_all, locate, striped, striping};
@@ -125,5 +129,38 @@ fn a_stripe_with_too_few_nodes_says_so_and_is_mended_once_one_is_added() {
         assert_eq!(status(&cluster).await.data_losses_tolerable, 2);
         assert!(decode_stripes(client).await > 0);
         boot_all(&cluster);
+    });
+}
+
+/// The bytes of the nodes' shards, counting each file once however many names it has.
+fn bytes_on_disks(cluster: &Cluster) -> u64 {
+    let on_one = |machine: &Machine| {
+        let (disk, mut files) = (machine.drive().mount(), machine.drive().files());
+        files.retain(|(path, _)| path.starts_with("shards/"));
+        let sizes = files.iter().map(|(path, size)| (disk.stat(path).unwrap().id, *size));
+        BTreeMap::from_iter(sizes).into_values().sum::<u64>()
+    };
+    cluster.machines.iter().map(on_one).sum()
+}
+
+#[test]
+fn versions_go_on_sharing_their_files_after_a_loss_and_a_drain() {
+    let cluster = eight_nodes();
+    play(&cluster, async |client, source| {
+        client.always_reuse();
+        let (_, _, nodes) = striped(client, &source).await;
+        for _ in 0..3 {
+            striped(client, &source).await;
+        }
+        cluster.sleep(10 * SECOND).await;
+        let before = bytes_on_disks(&cluster);
+        erase(&cluster, [nodes[0], nodes[5]]);
+        boot_all(&cluster);
+        repaired(client).await;
+        assert!(client.set_desired_state(nodes[1], DesiredState::Drain).await);
+        settled(client).await;
+        cluster.sleep(10 * SECOND).await;
+        let after = bytes_on_disks(&cluster);
+        assert!(after <= before, "{after} bytes against {before}");
     });
 }
