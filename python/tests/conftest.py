@@ -46,11 +46,11 @@ class Cluster:
 
 
 @contextmanager
-def started(folder: Path, *flags: object) -> Iterator[Cluster]:
-    """A cluster of five nodes, which is stopped and erased afterwards."""
+def started(folder: Path, *flags: object, nodes: int = 5) -> Iterator[Cluster]:
+    """A cluster which is stopped and erased afterwards."""
     cluster = Cluster(folder)
     try:
-        cluster.run("up", "--dir", folder, "--nodes", 5, *flags)
+        cluster.run("up", "--dir", folder, "--nodes", nodes, *flags)
         yield cluster
     finally:
         cluster.run("down", "--dir", folder, check=False)

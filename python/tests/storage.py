@@ -1,6 +1,7 @@
 """A real S3-compatible server on loopback."""
 
 import os
+import re
 import secrets
 import select
 import socket
@@ -9,8 +10,8 @@ import struct
 import subprocess
 import threading
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -104,6 +105,52 @@ def resetting(storage: Storage, resets: list[bytes]) -> Iterator[Storage]:
 def failing(storage: Storage, part: str, refused: list[bytes]) -> Iterator[Storage]:
     """The same server, behind a relay that answers 503 to each read of a key with `part` in it."""
 
+    def answer(request: bytes) -> bytes | None:
+        if not (request.startswith(b"GET") and part.encode() in request):
+            return None
+        refused.append(request)
+        return b"HTTP/1.1 503 Slow Down\r\ncontent-length: 0\r\n\r\n"
+
+    with _watched(storage, answer) as relayed:
+        yield relayed
+
+
+class Gate:
+    """Holds some requests back, so that a test can act in the middle of some work."""
+
+    def __init__(self) -> None:
+        self._stops: Callable[[bytes], object] = lambda _: False
+        self._reached, self._opened = threading.Event(), threading.Event()
+
+    @contextmanager
+    def shut(self, pattern: bytes, when: Callable[[], bool] = lambda: True) -> Iterator[None]:
+        """Until the block ends, holds each request whose first line matches."""
+        self._reached, self._opened = threading.Event(), threading.Event()
+        self._stops = lambda request: re.match(pattern, request) and when()
+        try:
+            yield
+        finally:
+            self._stops = lambda _: False
+            self._opened.set()
+
+    def wait_for_a_request(self) -> None:
+        assert self._reached.wait(300), "no request came to the gate"
+
+    def admit(self, request: bytes) -> None:
+        if self._stops(request):
+            self._reached.set()
+            self._opened.wait()
+
+
+def gated(storage: Storage, gate: Gate) -> AbstractContextManager[Storage]:
+    """The same server, behind a gate."""
+    return _watched(storage, gate.admit)
+
+
+@contextmanager
+def _watched(storage: Storage, answer: Callable[[bytes], bytes | None]) -> Iterator[Storage]:
+    """Shows each request's first line to `answer`, which may reply in the server's place."""
+
     class Relay(socketserver.BaseRequestHandler):
         def handle(self) -> None:
             host, port = storage.address.split(":")
@@ -113,10 +160,8 @@ def failing(storage: Storage, part: str, refused: list[bytes]) -> Iterator[Stora
                     data = source.recv(1 << 16)
                     if not data:
                         return
-                    request = data.split(b"\r\n")[0]
-                    if request.startswith(b"GET") and part.encode() in request:
-                        refused.append(request)
-                        source.sendall(b"HTTP/1.1 503 Slow Down\r\ncontent-length: 0\r\n\r\n")
+                    if reply := answer(data.split(b"\r\n")[0]):
+                        source.sendall(reply)
                     else:
                         (self.request if source is far else far).sendall(data)
 

@@ -2,6 +2,7 @@
 
 mod access;
 mod arrays;
+mod backups;
 mod browsers;
 mod cluster;
 mod dates;
@@ -110,6 +111,8 @@ pub fn router(api: Api) -> Router {
         .routes(routes!(jobs::cancel))
         .routes(routes!(files::import))
         .routes(routes!(files::export))
+        .routes(routes!(backups::back_up))
+        .routes(routes!(backups::restore_backup))
         .routes(routes!(uploads::create_upload))
         .routes(routes!(uploads::put_part))
         .routes(routes!(uploads::finish_upload))

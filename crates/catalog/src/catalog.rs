@@ -1,6 +1,7 @@
 //! The handle through which the rest of a node uses the catalog.
 
 mod access;
+mod backups;
 mod fitness;
 mod recovery;
 mod scrutiny;

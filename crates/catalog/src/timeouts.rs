@@ -222,6 +222,8 @@ pub const VARIANT_WORK_MS: u64 = HOUR_MS;
 pub const UNUSED_LABELS_MS: u64 = 10 * MINUTE_MS;
 /// How long an upload may take.
 pub const UPLOAD_MS: u64 = DAY_MS;
+/// How long a backup's pin lasts after its last renewal.
+pub const PIN_MS: u64 = 2 * MINUTE_MS;
 /// How long the removal of an expired name is put off, each time that a job is writing it.
 pub const WRITER_REPRIEVE_MS: u64 = 10_000;
 /// How long owners have after a recovery to renew a ttl, in case their last renewal was lost.

@@ -53,6 +53,13 @@ pub enum Op {
     },
     /// Cells that are computed from stored ones.
     Formula(Formula),
+    /// Bricks that the nodes read from a backup.
+    Revive {
+        /// Where the backup is.
+        url: String,
+        /// The hash of the record there that lists the version's shards.
+        shards: Digest,
+    },
 }
 
 impl From<Formula> for Stage {

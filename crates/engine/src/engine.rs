@@ -8,8 +8,8 @@ use halocline_platform::Platform;
 use halocline_store::{Store, Totals};
 
 use crate::{
-    Coordinator, Ingest, Outside, Probe, Reader, Replicator, Reservation, Settings, Witnesses,
-    coordinator::FanOut, local::LocalNode, replicator::Alarms, worker::Worker,
+    Backups, Coordinator, Ingest, Outside, Probe, Reader, Replicator, Reservation, Settings,
+    Witnesses, coordinator::FanOut, local::LocalNode, replicator::Alarms, worker::Worker,
 };
 
 /// A handle to a running node.
@@ -24,6 +24,7 @@ pub struct Parts {
     pub(crate) reader: Reader,
     pub(crate) replicator: Replicator,
     pub(crate) ingest: Ingest,
+    pub(crate) backups: Backups,
     pub(crate) probe: Probe,
     pub(crate) witnesses: Witnesses,
 }
@@ -59,9 +60,14 @@ impl Engine {
         let coordinator = Coordinator::start(local.clone());
         let replicator = Replicator::start(local.clone(), alarms);
         let reader = Reader::new(local.clone());
+        let worker =
+            Worker::new(local.clone(), reader.clone(), replicator.clone(), outside.clone());
+        let ingest =
+            Ingest::start(local.clone(), coordinator.clone(), reader.clone(), outside.clone());
         Ok(Self(Arc::new(Parts {
-            worker: Worker::new(local.clone(), reader.clone(), replicator.clone(), outside.clone()),
-            ingest: Ingest::start(local.clone(), coordinator.clone(), reader.clone(), outside),
+            worker,
+            backups: Backups::new(local.clone(), ingest.clone(), coordinator.clone(), outside),
+            ingest,
             probe: Probe {
                 platform: local.platform.clone(),
                 catalog: local.catalog.clone(),
@@ -100,6 +106,11 @@ impl Engine {
     /// Takes uploads, and shares out work on files.
     pub fn ingest(&self) -> &Ingest {
         &self.ingest
+    }
+
+    /// Makes backups, and restores them.
+    pub fn backups(&self) -> &Backups {
+        &self.backups
     }
 
     /// Measures the cluster's hardware.

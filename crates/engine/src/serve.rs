@@ -108,6 +108,8 @@ impl Engine {
                 reply(call, |call| self.worker.serve_imported(call)).await
             }
             Message::Perform(call) => reply(call, |call| self.ingest.perform(call)).await,
+            Message::SaveBrick(call) => reply(call, |call| self.backups.save_brick(call)).await,
+            Message::CheckSaved(call) => reply(call, |call| self.backups.check_saved(call)).await,
             Message::Check(call) => reply(call, |call| self.replicator.check(call)).await,
             Message::RunTest(call) => reply(call, |call| self.probe.run_here(call.test)).await,
             Message::GetFiller(call) => reply(call, |_| async { Ok(Probe::filler()) }).await,

@@ -109,6 +109,8 @@ pub const WITNESS_POLL: Duration = millis(100);
 pub const CHORE: Duration = seconds(600);
 /// The pause before a chore that has failed is given to another node.
 pub const CHORE_RETRY: Duration = millis(500);
+/// How long a restore waits for one of its jobs before it asks again.
+pub const RESTORE_WATCH: Duration = seconds(5);
 
 const fn is_shorter(first: Duration, second: Duration) -> bool {
     first.as_nanos() < second.as_nanos()

@@ -9,7 +9,7 @@ use std::{
     io,
     path::{Path, PathBuf},
     pin::pin,
-    sync::{Arc, OnceLock},
+    sync::Arc,
     time::Duration,
 };
 
@@ -24,15 +24,8 @@ use halocline_formats::{
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::{
-    sync::{Notify, watch},
-    time::timeout,
-};
 
 use crate::{Gateway, gateway::Work, mark::Mark};
-
-/// An export that nobody has waited for in this long is stopped.
-const LEASE: Duration = Duration::from_secs(10);
 
 /// A version, and where it is to go.
 pub struct Export {
@@ -51,22 +44,12 @@ pub struct Exported {
     pub bytes: u64,
     /// Whether the store is whole.
     pub is_finished: bool,
-}
-
-/// One export that is running here, or has ended and not yet been asked after.
-struct RunningExport {
-    news: watch::Sender<Result<Exported>>,
-    asked: Notify,
     /// The state of the store's files when it was finished.
-    files: OnceLock<Digest>,
+    files: Digest,
 }
 
 /// The name, the number and the cells of a version, and where it goes.
-type Key = (String, u64, StageId, PathBuf);
-
-/// The exports that this node sees through.
-#[derive(Default)]
-pub(crate) struct Running(Mutex<BTreeMap<Key, Arc<RunningExport>>>);
+pub(crate) type Key = (String, u64, StageId, PathBuf);
 
 /// Some cells of a store, for one node to write.
 #[derive(Serialize, Deserialize)]
@@ -88,51 +71,20 @@ impl Gateway {
         let Export { version: Version { name, number, cells, .. }, url, .. } = &export;
         let key = (name.clone(), *number, *cells, url.clone());
         self.forget_if_changed(&key).await?;
-        let start = || {
-            let (gateway, engine, key) = (self.clone(), engine.clone(), key.clone());
-            let news = watch::Sender::new(Ok(Exported::default()));
-            let entry =
-                Arc::new(RunningExport { news, asked: Notify::new(), files: OnceLock::new() });
-            let running = entry.clone();
-            tokio::spawn(async move {
-                let RunningExport { news, asked, .. } = &*running;
-                let writing = async {
-                    let writing = gateway.write_store(&engine, export, labels, &running);
-                    let ended = halocline_core::panics::contain(writing).await.flatten();
-                    news.send_modify(|news| *news = ended);
-                    std::future::pending().await
-                };
-                let lease = async {
-                    while timeout(LEASE, asked.notified()).await.is_ok() || !news.is_closed() {}
-                };
-                tokio::select! {
-                    biased;
-                    () = lease => gateway.exports.forget(&key, &running),
-                    () = writing => {}
-                }
-            });
-            entry
-        };
-        let entry = self.exports.0.lock().entry(key.clone()).or_insert_with(start).clone();
-        let has_ended = |news: &Result<Exported>| news.as_ref().map_or(true, |it| it.is_finished);
-        let mut news = entry.news.subscribe();
-        drop(timeout(wait, news.wait_for(has_ended)).await);
-        entry.asked.notify_one();
-        let news = news.borrow().clone();
-        if has_ended(&news) {
-            self.exports.forget(&key, &entry);
-        }
-        news
+        let (gateway, engine) = (self.clone(), engine.clone());
+        let following = self.exports.follow(key, wait, |news| async move {
+            gateway.write_store(&engine, export, labels, &news).await
+        });
+        following.await.map(|(news, is_finished)| Exported { is_finished, ..news })
     }
 
     /// Forgets a finished export whose store has changed since, so that it is done again. Whoever
     /// asks now may not be the client that started it.
     async fn forget_if_changed(&self, key: &Key) -> Result<()> {
-        let Some(entry) = self.exports.0.lock().get(key).cloned() else { return Ok(()) };
-        if let Some(&finished) = entry.files.get() {
+        if let Some(Exported { files: finished, .. }) = self.exports.unclaimed(key) {
             let url = key.3.clone();
             if state(&self.blocking(move |gateway| gateway.files_at(&url)).await?) != finished {
-                self.exports.forget(key, &entry);
+                self.exports.forget_ended(key);
             }
         }
         Ok(())
@@ -143,8 +95,8 @@ impl Gateway {
         engine: &Engine,
         Export { user, version, url }: Export,
         labels: impl Future<Output = Result<Labels>>,
-        RunningExport { news, files, .. }: &RunningExport,
-    ) -> Result<Exported> {
+        news: &Mutex<Exported>,
+    ) -> Result<()> {
         let (name, schema) = (&version.name, version.schema.shown());
         let store = ZarrStore::new(name, &schema, &labels.await?)?;
         let of = version.clone();
@@ -165,14 +117,13 @@ impl Gateway {
         while let Some(answer) = answers.try_next().await? {
             written.extend(postcard::from_bytes::<Vec<(Vec<u64>, FileSums)>>(&answer)?);
             done += 1;
-            let bytes = (u128::from(schema.bytes()) * done / count) as u64;
-            news.send_modify(|news| *news = Ok(Exported { bytes, is_finished: false }));
+            news.lock().bytes = (u128::from(schema.bytes()) * done / count) as u64;
         }
         let mark = mark.clone();
         let finishing = self.blocking(move |gateway| gateway.finish_store(&mark, store, &written));
-        let finished = finishing.await?;
-        files.get_or_init(|| finished);
-        Ok(Exported { bytes: schema.bytes(), is_finished: true })
+        let files = finishing.await?;
+        *news.lock() = Exported { bytes: schema.bytes(), is_finished: true, files };
+        Ok(())
     }
 
     /// Writes the metadata, if every file that the nodes have reported is there. Gives the state of
@@ -238,12 +189,6 @@ impl Gateway {
         let is_ours = self.places.put(&url.join(key), bytes).map_err(failed(url))?;
         ensure!(is_ours, Conflict, "{}", taken(url));
         Ok(())
-    }
-}
-
-impl Running {
-    fn forget(&self, key: &Key, entry: &Arc<RunningExport>) {
-        self.0.lock().retain(|other, its| other != key || !Arc::ptr_eq(its, entry));
     }
 }
 

@@ -8,18 +8,20 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
-use halocline_core::{Result, panics};
+use halocline_core::{Digest, Result, panics};
 use halocline_engine::{Chore, Intake, Outside};
 use halocline_formats::{Question, files::Files};
+use halocline_protocol::model::Backup;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::{
     Checker, Locations,
     check::Underway,
-    export::{Part, Running},
+    export::{self, Exported, Part},
     mark::Mark,
     places::Places,
+    running::Running,
 };
 
 /// How far these threads yield: to the computing threads too, since they take no turns.
@@ -31,7 +33,9 @@ const BUCKET_THREADS: usize = 16;
 #[derive(Clone)]
 pub struct Gateway {
     pub(crate) places: Arc<Places>,
-    pub(crate) exports: Arc<Running>,
+    pub(crate) exports: Arc<Running<export::Key, Exported>>,
+    /// Backups and restores, by the hashes of their requests.
+    pub(crate) backups: Arc<Running<Digest, Backup>>,
     pub(crate) checker: Arc<OnceLock<Checker>>,
     pub(crate) checks: Arc<Underway>,
     threads: Arc<Threads>,
@@ -92,6 +96,7 @@ impl Gateway {
         Ok(Self {
             places,
             exports: Arc::default(),
+            backups: Arc::default(),
             checker: Arc::default(),
             checks: Arc::default(),
             threads: Arc::new(Threads(Some(runtime))),

@@ -1,9 +1,10 @@
-//! Imports and exports that run on the nodes, from a shared file system or S3-compatible storage.
+//! Imports, exports and backups that run on the nodes, on a shared file system or S3-compatible storage.
 //!
 //! A node touches only the [`Locations`] that its operator has listed, with the operator's keys.
 //! Users, plans and chores name files by URL and never hold a key. A node never deletes or replaces
 //! a file there, so neither a user nor a straggling node can harm what is in place.
 
+mod backups;
 mod bucket;
 mod check;
 mod config;
@@ -15,6 +16,7 @@ mod listings;
 mod mark;
 mod places;
 mod refusals;
+mod running;
 mod survey;
 
 pub use check::Checker;

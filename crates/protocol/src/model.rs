@@ -4,6 +4,7 @@
 
 mod access;
 mod arrays;
+mod backups;
 mod cluster;
 mod files;
 mod hardware;
@@ -22,6 +23,7 @@ pub use access::{
 pub use arrays::{
     ArrayInfo, ArraySchema, Origin, Planned, PlannedStage, Ranges, UrlRequest, Verification,
 };
+pub use backups::{Backup, NewBackup, RestoreBackup};
 pub use cluster::{
     DeadNode, FailedDisk, Health, Node, NodeId, Outlook, Phase, Racks, Status, Suspicion,
 };

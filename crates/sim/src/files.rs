@@ -36,6 +36,29 @@ impl Series {
     }
 }
 
+fn no_place<T: Send + 'static>(url: String) -> BoxFuture<'static, Result<T>> {
+    std::future::ready(Err(halocline_core::error!(Denied, "{url} is in no location"))).boxed()
+}
+
+/// Simulated nodes are given no locations.
+impl halocline_engine::Depot for Files {
+    fn size(&self, url: String) -> BoxFuture<'static, Result<Option<u64>>> {
+        no_place(url)
+    }
+
+    fn read(&self, url: String) -> BoxFuture<'static, Result<Option<Bytes>>> {
+        no_place(url)
+    }
+
+    fn add(&self, url: String, _: Bytes) -> BoxFuture<'static, Result<()>> {
+        no_place(url)
+    }
+
+    fn names(&self, url: String) -> BoxFuture<'static, Result<Vec<String>>> {
+        no_place(url)
+    }
+}
+
 impl Outside for Files {
     fn intake(&self, plan: Vec<u8>) -> BoxFuture<'static, Result<Box<dyn Intake>>> {
         let is_stalled = self.is_stalled;

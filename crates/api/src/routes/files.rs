@@ -64,7 +64,7 @@ pub async fn import(
     wait.on_new(&api, job).await
 }
 
-fn check_url(url: &str) -> Result<()> {
+pub fn check_url(url: &str) -> Result<()> {
     let most = limits::URL_BYTES;
     ensure!(url.len() <= most, Invalid, "a URL or a pattern has at most {most} bytes");
     Ok(())

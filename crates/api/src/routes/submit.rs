@@ -276,6 +276,11 @@ pub async fn resubmit(
     let mut room = api.room.own.for_parsing(first.description.as_bytes()).await;
     let origin = present::origin(&first.description)?;
     let prepared = match origin {
+        // Its description says how the version was first made, perhaps from other cells.
+        _ if first.revival.is_some() => Err(error!(
+            Invalid,
+            "job {id} is part of a restore; run `halocline restore-backup` again"
+        )),
         Origin::Derive { steps_left_out: true, .. } => {
             Err(error!(Gone, "the steps of job {id} were too large to keep; submit its plan again"))
         }

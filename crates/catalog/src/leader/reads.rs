@@ -77,6 +77,9 @@ impl Service {
             Query::UsageOf(it) => reply(it, |it| state.usage_of(&it.name, clock_ms)),
             Query::UsageByName(it) => reply(it, |it| Ok(usage_page(state, it, clock_ms))),
             Query::Rehearse(it) => reply(it, |it| state.rehearse(&it.user, &it.pruning)),
+
+            Query::Pinned(it) => reply(it, |it| state.pinned(it.id, it.after)),
+            Query::Revived(it) => reply(it, |it| Ok(state.revived(&it.name, it.backup))),
         }
     }
 

@@ -117,6 +117,9 @@ pub struct Submission {
     /// The protection that its user asked for.
     #[serde(default)]
     pub protect: Protect,
+    /// What its output was, if that comes from a backup.
+    #[serde(default)]
+    pub revival: Option<Box<crate::Revival>>,
 }
 
 /// Which [archives](Version::is_archive) a job has its user's leave to replace.

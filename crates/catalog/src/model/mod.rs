@@ -3,6 +3,7 @@
 mod abridge;
 mod access;
 mod attempts;
+mod backups;
 mod holdings;
 mod jobs;
 mod listing;
@@ -18,6 +19,7 @@ mod versions;
 
 pub use access::*;
 pub use attempts::*;
+pub use backups::*;
 pub(crate) use holdings::PAGE_SHARDS;
 pub use jobs::*;
 pub use listing::*;

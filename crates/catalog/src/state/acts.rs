@@ -102,6 +102,7 @@ impl State {
         }
         if purge {
             self.purge(name);
+            self.forget_revival(name);
             let dropped = work.iter().chain(&writers).filter_map(|job| self.reusable.remove(job));
             self.holdings_clock += dropped.count() as u64;
         }

@@ -2,7 +2,7 @@
 
 use halocline_core::Result;
 
-use super::{AccessChange, Applied, Change, State, acts, change, jobs};
+use super::{AccessChange, Applied, Change, State, acts, change, jobs, pins::BackupChange};
 use crate::{Act, JobState, Revocation, User, Version};
 
 pub(crate) enum Burden {
@@ -53,7 +53,9 @@ impl State {
             Change::Access(AccessChange::Share(_)) => Burden::Reading,
             Change::PickRevoked(pick) if pick.picked != Revocation::default() => Burden::Needed,
             Change::Access(_) | Change::PickRevoked(_) => Burden::Urgent,
+            Change::Backup(BackupChange::Pin(_) | BackupChange::AdoptRules(_)) => Burden::Urgent,
             Change::Register(_)
+            | Change::Backup(BackupChange::Renew(_) | BackupChange::Unpin(_))
             | Change::Retire(_)
             | Change::SetDesiredState(_)
             | Change::Dismiss(_)

@@ -85,6 +85,7 @@ changes! {
     Restored(Restored),
     Seal(Seal),
     Resume(Resume),
+    Backup(super::pins::BackupChange),
 }
 
 /// Records that a node has started. The reply is the node's new incarnation.

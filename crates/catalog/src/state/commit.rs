@@ -61,17 +61,28 @@ impl State {
         let submission = &self.jobs[&id].submission;
         self.check_owner(&submission.by(), &submission.output)?;
         self.check_unmoved(submission)?;
+        self.check_revival(submission)?;
         self.check_overwrite(submission)?;
         self.check_replacing(submission)?;
         let stored = cell_bytes(shards);
-        let shared = self.overlap(&submission.output, shards).map_or(0, |(_, bytes)| bytes);
+        let shared = self.overlap(submission, shards).map_or(0, |(_, bytes)| bytes);
         self.check_growth(submission, stored - shared)
     }
 
     /// The number of the version that these shards will replace, and the bytes that they are taken
     /// to share with it.
-    fn overlap(&self, name: &str, shards: &BTreeMap<u32, FinishedShard>) -> Option<(u64, u64)> {
-        let (number, entry) = self.current(name)?;
+    fn overlap(
+        &self,
+        job: &Submission,
+        shards: &BTreeMap<u32, FinishedShard>,
+    ) -> Option<(u64, u64)> {
+        let (number, entry) = match job.revival {
+            // The versions that a restore brings back before the last are never current.
+            Some(_) => {
+                self.names.get(&job.output)?.readable.last_key_value().map(|(&at, it)| (at, it))?
+            }
+            None => self.current(&job.output)?,
+        };
         let linked = shards.values().map(|shard| shard.shared_bytes.min(shard.stored_bytes));
         Some((number, entry.charge.min(linked.sum())))
     }
@@ -122,10 +133,14 @@ impl State {
             is_edited: matches!(submission.input, Input::Edit { .. }),
             restored_from: None,
         };
+        let version = match &submission.revival {
+            Some(revival) => revival.record(version),
+            None => version,
+        };
         let (charge, is_computed) = (version.stored_bytes, self.is_computed(submission));
         let entry = Entry { cells, restored: None, charge, is_computed, superseded_ms: None };
         let expires_ms = self.deadline_of(submission);
-        if let Some((number, bytes)) = self.overlap(&version.name, shards) {
+        if let Some((number, bytes)) = self.overlap(submission, shards) {
             self.amend(&version.name, |name| name.discharge(number, bytes));
         }
         let job = self.jobs[&id].clone();
@@ -147,7 +162,10 @@ impl State {
         let stored = Stored { version: version.clone(), shards, stripes, numbers: BTreeSet::new() };
         let replaced = self.versions.insert(cells, Arc::new(stored));
         assert!(replaced.is_none(), "job {id} committed twice");
-        self.publish(&version, entry, expires_ms);
+        match &job.submission.revival {
+            Some(revival) => self.revive(&version, entry, revival),
+            None => self.publish(&version, entry, expires_ms),
+        }
         self.end(id, JobState::Committed(Box::new(version)), wall_ms);
     }
 

@@ -98,11 +98,14 @@ impl State {
         assert_eq!(self.charged_bytes, accounts.values().map(|it| it.bytes).sum::<u64>());
     }
 
-    /// Cells are kept for exactly as long as a version is readable or a running job reads them.
+    /// Cells are kept for exactly as long as a version is readable or pinned, or a running job reads them.
     fn assert_versions(&self) {
         let inputs = self.running.keys().map(|job| &self.jobs[job].submission.input);
-        let read: BTreeSet<_> =
-            inputs.flat_map(|input| input.versions().map(|(.., cells)| cells)).collect();
+        let pinned = self.pins.values().flat_map(|pin| &pin.held.cells).copied();
+        let read: BTreeSet<_> = inputs
+            .flat_map(|input| input.versions().map(|(.., cells)| cells))
+            .chain(pinned)
+            .collect();
         assert!(read.iter().all(|cells| self.versions.contains_key(cells)), "a source has gone");
         for (cells, stored) in &self.versions {
             assert!(!stored.numbers.is_empty() || read.contains(cells), "{cells:?} is unused");

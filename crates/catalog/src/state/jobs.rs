@@ -162,6 +162,7 @@ impl State {
         ensure!(!submission.request_id.is_empty(), Invalid, "a job needs a request id");
         ensure!(!submission.program.stages.is_empty(), Internal, "a job needs a stage");
         self.check_owner(&submission.by(), &submission.output)?;
+        self.check_revival(submission)?;
         self.check_overwrite(submission)?;
         self.check_ttl(&submission.by(), submission.ttl, self.is_computed(submission))?;
         self.check_spread(submission)?;

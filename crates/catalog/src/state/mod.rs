@@ -30,6 +30,7 @@ mod names;
 mod nodes;
 mod open_uploads;
 mod owners;
+pub(crate) mod pins;
 mod places;
 mod plan;
 mod racks;
@@ -37,6 +38,7 @@ mod recent;
 mod recovery;
 mod reservations;
 mod returns;
+mod revivals;
 pub(crate) mod revocations;
 mod room;
 mod sets;
@@ -110,7 +112,7 @@ pub(crate) struct State {
     unsettled: BTreeSet<ReplicaSetId>,
 
     names: BTreeMap<String, names::Name>,
-    /// Every version that is readable, or read by a running job.
+    /// Every version that is readable, pinned, or read by a running job.
     versions: BTreeMap<StageId, Arc<names::Stored>>,
     /// The versions that are readable but not current. Each is the time at which it was superseded,
     /// its name and its number.
@@ -121,6 +123,8 @@ pub(crate) struct State {
     last_unnamed: u64,
     acts: recent::Recent<Result<Acted>>,
     labels: labels::Pieces,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pins: BTreeMap<Digest, pins::Pin>,
 
     policy: Policy,
     quotas: BTreeMap<String, Quota>,

@@ -9,7 +9,7 @@ use std::{
 use halocline_core::{Error, Result, StageId, Stripe, ensure, error, is_unnamed};
 use serde::{Deserialize, Serialize};
 
-use super::{State, shard_table::ShardTable};
+use super::{State, revivals::LastRevival, shard_table::ShardTable};
 use crate::{Located, Version};
 
 /// The record of a name. It stays after the name is removed, so that version numbers are never
@@ -24,6 +24,8 @@ pub(super) struct Name {
     pub bytes: u64,
     /// When the current version's time is up.
     pub expires_ms: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_revival: Option<LastRevival>,
 }
 
 /// A readable version.
@@ -148,11 +150,12 @@ impl State {
         &mut Arc::make_mut(self.versions.get_mut(&cells).expect("the cells are kept")).numbers
     }
 
-    /// Lets a version's replicas delete it, unless it is readable or a running job reads it.
+    /// Lets a version's replicas delete it, unless it is readable or pinned, or a running job reads it.
     pub(super) fn discard_if_unused(&mut self, cells: StageId) {
         let stored = self.versions[&cells].clone();
         let mut inputs = self.running.keys().map(|job| &self.jobs[job].submission.input);
         if !stored.numbers.is_empty()
+            || self.is_pinned(cells)
             || inputs.any(|input| input.versions().any(|(.., read)| read == cells))
         {
             return;

@@ -1,4 +1,4 @@
-//! Dropping versions, work, uploads and labels once they have been kept for long enough.
+//! Dropping versions, work, uploads, labels and pins once they have been kept for long enough.
 
 use halocline_core::{Digest, JobId, NodeId, error};
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,7 @@ enum Kept {
     LostWork,
     Upload(JobId),
     Labels(Digest),
+    Pin(Digest),
 }
 
 impl State {
@@ -46,7 +47,8 @@ impl State {
         let lost =
             lost.map(move |it| (it.since_ms.saturating_add(retention.work_ms), Kept::LostWork));
         let reserved = self.reservations.iter().map(|(&id, &at_ms)| (at_ms, Kept::Reservation(id)));
-        work.chain(reserved).chain(lost).chain(uploads).chain(labels)
+        let pins = self.pins.iter().map(|(&id, pin)| (pin.until_ms, Kept::Pin(id)));
+        work.chain(reserved).chain(lost).chain(uploads).chain(labels).chain(pins)
     }
 
     /// When there will next be something to let go of.
@@ -94,6 +96,7 @@ impl State {
                     self.fail(job, late, wall_ms);
                 }
                 Kept::Labels(hash) => self.labels.discard(hash),
+                Kept::Pin(id) => self.end_pin(id),
             }
         }
         self.forget_spent_tries();

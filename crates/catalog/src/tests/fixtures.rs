@@ -34,6 +34,7 @@ pub fn creation(request_id: &str, output: &str) -> Submission {
         ttl: None,
         overwrite: Some(Overwrite::Always),
         replacing: None,
+        revival: None,
         body: None,
         trust_checks_within: None,
         protect: Protect::Auto,

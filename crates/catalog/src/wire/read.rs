@@ -120,6 +120,11 @@ reads! {
     UsageByName { owner: Option<String>, after: String } -> UsageListing, Linearizable;
     /// What a pruning would drop.
     Rehearse { user: User, pruning: Pruning } -> Pruned, Linearizable;
+
+    /// A page of the versions that a backup has pinned, after this many.
+    Pinned { id: Digest, after: usize } -> crate::Pinned, Linearizable;
+    /// How far a name has been restored from a backup.
+    Revived { name: String, backup: Digest } -> crate::Revived, Linearizable;
 }
 
 /// The smallest aligned block of indices that has some shards. Many reads thus need the same one.

@@ -26,6 +26,7 @@ mod observers;
 mod pace;
 mod place;
 mod protection;
+mod revive;
 mod ring;
 mod roll;
 mod shards;

@@ -23,6 +23,18 @@ impl Coordinator {
         base: Option<&Version>,
         reuse: bool,
     ) -> Result<(Layout, Placement)> {
+        self.place_in(None, user, program, base, reuse).await
+    }
+
+    /// The same for an output whose layout may be `given`.
+    pub(super) async fn place_in(
+        &self,
+        given: Option<Layout>,
+        user: &str,
+        program: &Program,
+        base: Option<&Version>,
+        reuse: bool,
+    ) -> Result<(Layout, Placement)> {
         let (schema, stage) = (program.output.clone(), &program.stages[0]);
         let recipe = placement_key(program, base.map(|base| base.cells));
         let Sites { nodes, paces, racks, last_try } =
@@ -34,8 +46,9 @@ impl Coordinator {
             "{copies} copies need {copies} live nodes, and there are {alive}"
         );
         let choose = |schema: &Schema| self.choose_layout(schema, alive);
-        let (tried_layout, tried) = last_try.unzip();
-        let layout = tried_layout.unwrap_or_else(|| match base {
+        let fits = |(tried, _): &(Layout, _)| given.as_ref().is_none_or(|given| given == tried);
+        let (tried_layout, tried) = last_try.filter(fits).unzip();
+        let layout = given.or(tried_layout).unwrap_or_else(|| match base {
             Some(base) => base.layout.clone().grown(&schema, &stage.output, choose),
             None => choose(&schema),
         });

@@ -147,6 +147,7 @@ impl Coordinator {
             ttl,
             overwrite: Some(overwrite),
             replacing: None,
+            revival: None,
             trust_checks_within,
             protect,
             body,

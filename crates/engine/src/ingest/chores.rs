@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 use crate::{
     ingest::Ingest,
     timeouts,
-    wire::{Chore, Perform},
+    wire::{Call, Chore, Perform},
 };
 
 /// The chores that each node has in hand, so that its cores, disk and network all have work.
@@ -29,7 +29,15 @@ impl Ingest {
         user: &str,
         chores: impl Iterator<Item = Chore> + Send,
     ) -> impl Stream<Item = Result<Bytes>> + Send {
-        self.share_among(self.live_peers(), user, chores)
+        self.share_calls(calls(user, chores))
+    }
+
+    /// The same for other calls that any node can answer.
+    pub(crate) fn share_calls<C: Call>(
+        &self,
+        calls: impl Iterator<Item = C> + Send,
+    ) -> impl Stream<Item = Result<C::Reply>> + Send {
+        self.share_among(self.live_peers(), calls)
     }
 
     /// As [`Self::share_out`], but this node does none of the chores unless it is alone.
@@ -42,7 +50,7 @@ impl Ingest {
         if peers.len() > 1 {
             peers.retain(|peer| peer.id != self.local.catalog.me().id);
         }
-        self.share_among(peers, user, chores)
+        self.share_among(peers, calls(user, chores))
     }
 
     fn live_peers(&self) -> Vec<Peer> {
@@ -55,21 +63,20 @@ impl Ingest {
             .collect()
     }
 
-    fn share_among(
+    fn share_among<C: Call>(
         &self,
         peers: Vec<Peer>,
-        user: &str,
-        chores: impl Iterator<Item = Chore> + Send,
-    ) -> impl Stream<Item = Result<Bytes>> + Send {
+        calls: impl Iterator<Item = C> + Send,
+    ) -> impl Stream<Item = Result<C::Reply>> + Send {
         let mut nodes: Vec<_> = peers.into_iter().map(|peer| (0, peer)).collect();
         let (count, first) = (nodes.len().max(1), self.local.platform.host.random() as usize);
         nodes.rotate_left(first % count);
         let nodes = Arc::new(Mutex::new(nodes));
-        let assign = move |chore| {
-            let (call, nodes) = (Perform { user: user.to_owned(), chore }, nodes.clone());
+        let assign = move |call| {
+            let nodes = nodes.clone();
             async move { self.assign(call, &nodes).await }
         };
-        stream::iter(chores).map(assign).buffer_unordered(NODE_CHORES * count.max(4))
+        stream::iter(calls).map(assign).buffer_unordered(NODE_CHORES * count.max(4))
     }
 
     /// Has every live node do a chore, and gives the first refusal. One that is silent, or that
@@ -85,7 +92,7 @@ impl Ingest {
         stream::iter(self.live_peers()).map(ask).buffer_unordered(NODES_AT_ONCE).try_collect().await
     }
 
-    async fn send_chore(&self, peer: &Peer, call: &Perform) -> Result<Bytes> {
+    async fn send_chore<C: Call>(&self, peer: &Peer, call: &C) -> Result<C::Reply> {
         let reply =
             self.local.peers.while_alive(peer, self.local.peers.send(peer, call.clone(), None));
         let late = |_| error!(Unavailable, "node {} has not answered for minutes", peer.addr);
@@ -94,7 +101,11 @@ impl Ingest {
         timeout(timeouts::CHORE, reply).await.map_err(late).and_then(|it| it.map_err(named))
     }
 
-    async fn assign(&self, call: Perform, nodes: &Mutex<Vec<(usize, Peer)>>) -> Result<Bytes> {
+    async fn assign<C: Call>(
+        &self,
+        call: C,
+        nodes: &Mutex<Vec<(usize, Peer)>>,
+    ) -> Result<C::Reply> {
         let mut outcome = Err(error!(Unavailable, "no node is answering"));
         let mut outages = 0;
         for _ in 0..ATTEMPTS {
@@ -134,6 +145,13 @@ impl Ingest {
         self.local.platform.host.reached("chore.cells_read");
         self.outside.perform(chore.work, cells).await
     }
+}
+
+fn calls(
+    user: &str,
+    chores: impl Iterator<Item = Chore> + Send,
+) -> impl Iterator<Item = Perform> + Send {
+    chores.map(|chore| Perform { user: user.to_owned(), chore })
 }
 
 /// Whether the node failed, rather than its storage, whose client has tried again already.

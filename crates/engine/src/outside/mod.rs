@@ -26,7 +26,7 @@ pub(crate) use supply::Supply;
 use crate::Chore;
 
 /// A node's way to files. It has threads of its own, since reading both waits and computes.
-pub trait Outside: Send + Sync + 'static {
+pub trait Outside: crate::Depot {
     /// Understands a plan that was given to [`Ingest::plan_import`](crate::Ingest::plan_import).
     fn intake(&self, plan: Vec<u8>) -> BoxFuture<'static, Result<Box<dyn Intake>>>;
 

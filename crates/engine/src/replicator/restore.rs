@@ -156,7 +156,7 @@ impl Restorer {
     }
 
     /// The tiles that the brick shares with the last of its line.
-    async fn inheritance(&self, entry: Entry, contents: &Contents) -> Option<Inheritance> {
+    pub async fn inheritance(&self, entry: Entry, contents: &Contents) -> Option<Inheritance> {
         let latest = self.local.store.latest_in(entry.key.lineage_key);
         let (earlier, holder) = latest.filter(|_| self.may_share)?;
         let brick = self.open_undamaged(holder, earlier).await?;

@@ -44,6 +44,16 @@ pub struct Chore {
     pub cells: Option<(Box<Version>, Region)>,
 }
 
+/// A brick that is whole in a vault.
+#[derive(Serialize, Deserialize)]
+pub struct Saved {
+    pub entry: Entry,
+    /// The hash of its record there.
+    pub record: Digest,
+    /// The size of the packs that were not there before.
+    pub copied_bytes: u64,
+}
+
 /// A way to name a stored brick.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Named {

@@ -180,6 +180,12 @@ calls! {
 
     /// Has a node do some work on files.
     Control Perform { user: String, chore: Chore } -> Bytes;
+    /// Has a node copy a brick to the vault that has this mark. To `verify` is to read what is there.
+    Control SaveBrick {
+        user: u64, url: String, mark: Bytes, shard: ShardId, entry: Entry, time_axis: usize, verify: bool,
+    } -> Saved;
+    /// Has a node read all of a brick in a vault. The reply is the size of its cells.
+    Control CheckSaved { user: u64, url: String, record: Digest } -> u64;
 
     /// Has a replica read its whole copy of a shard. The reply lists the bricks that are sound.
     Control Check { shard: ShardId, manifest: Digest, is_member: bool } -> Vec<BrickId>;

@@ -2,6 +2,7 @@
 
 mod access;
 mod arrays;
+mod backups;
 mod bookmark;
 mod cluster;
 mod config;
@@ -131,6 +132,10 @@ enum Command {
     Jobs(jobs::Command),
     /// Show the nodes, and how many more losses the data can take
     Status(status::Arguments),
+    /// Copy every array's versions to a folder or a bucket, while the cluster runs
+    Backup(backups::Save),
+    /// Check a backup, and bring its arrays back with their versions and owners. It replaces nothing
+    RestoreBackup(backups::Restore),
     /// Rebuild the catalog after most of its voters are lost. With no flag, say what that would do
     Recover(recover::Arguments),
     /// Stop the cluster serving, so that its nodes' folders can be copied to other machines
@@ -247,6 +252,8 @@ async fn dispatch(command: Command, cluster: Option<String>, out: Output) -> Res
         Command::Space(command) => command.run(&client()?, out).await,
         Command::Jobs(command) => command.run(&client()?, out).await,
         Command::Status(command) => command.run(&client()?, out).await,
+        Command::Backup(command) => command.run(&client()?, out).await,
+        Command::RestoreBackup(command) => command.run(&client()?, out).await,
         Command::Recover(command) => command.run(named()?, out).await,
         Command::Seal(keys) => seal::seal(keys, named()?, out).await,
         Command::Resume(command) => command.run(named()?, out).await,

@@ -1,4 +1,5 @@
 mod absences;
+mod backups;
 mod bounds;
 mod holdings;
 mod jobs;

@@ -10,7 +10,9 @@ use crate::{
     Act, Attempts, DesiredState, Disks, Dispute, Input, Milestone, NodeInfo, NodeTime, Outcome,
     Overwrite, Pruning, Receipt, Replacing, ReplicaSetId, Scope, Share, ShareKey, Stats,
     Submission, Timing, Ttl, Version,
-    state::{AccessChange, Applied, Change, Command, Retention, State, Step, change},
+    state::{
+        AccessChange, Applied, Change, Command, Retention, State, Step, change, pins::BackupChange,
+    },
     tests::fixtures::{commit, creation, derivation, upload, user},
 };
 
@@ -262,6 +264,10 @@ impl History {
     pub fn restored() -> Self {
         let mut history = Self::new();
         history.run(change::Restored { attempt: 1, first: token("admin") });
+        history.run(BackupChange::Pin(token("backup")));
+        history.run(BackupChange::Renew(token("backup")));
+        history.run(BackupChange::Unpin(token("another backup")));
+        history.run(BackupChange::AdoptRules(<_>::default()));
         history.run(change::Seal { id: 4 });
         history.run(change::Resume { id: 4 });
         history

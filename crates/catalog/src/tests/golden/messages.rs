@@ -300,6 +300,15 @@ impl Reads {
         self.add(read::UsageOf { name: "mean".into() }, usage);
         self.add(read::UsageByName { owner: None, after: String::new() }, page);
         self.add(read::Rehearse { user: user("admin"), pruning }, pruned);
+
+        let pinned = crate::Pinned {
+            taken_ms: 1,
+            rules: <_>::default(),
+            versions: Vec::new(),
+            has_more: false,
+        };
+        self.add(read::Pinned { id: token("backup"), after: 0 }, pinned);
+        self.add(read::Revived { name: "mean".into(), backup: token("backup") }, <_>::default());
     }
 }
 

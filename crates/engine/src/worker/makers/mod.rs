@@ -7,6 +7,7 @@ mod generate;
 mod import;
 mod output;
 mod patch;
+mod revive;
 mod write;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use halocline_core::{BrickId, Digest, Op, Result, ShardId, error};
 pub use self::copy::{collect_upload, copy_shard};
 use self::{
     formula::FormulaMaker, generate::GenerateMaker, import::ImportMaker, patch::PatchMaker,
+    revive::ReviveMaker,
 };
 use super::{
     context::{Context, Made},
@@ -29,6 +31,7 @@ use crate::{
     local::{KeyLocks, LocalNode, Row},
     reader::Reader,
     replicator::Replicator,
+    vault::Vault,
     wire::{Loan, Sealed, Spec, Subject, Vote},
 };
 
@@ -53,6 +56,7 @@ enum Kind {
     Generate(GenerateMaker),
     Import(Box<ImportMaker>),
     Patch(Box<PatchMaker>),
+    Revive(Box<ReviveMaker>),
     /// A client sends the bricks, and the run only [collects](collect_upload) them.
     Upload,
 }
@@ -95,6 +99,10 @@ impl Maker {
                     base,
                     written,
                 )))
+            }
+            Op::Revive { url, shards } => {
+                let vault = Vault::new(services.outside.clone(), &url);
+                Kind::Revive(Box::new(ReviveMaker::new(shared, reuse, vault, shards)))
             }
             Op::Upload => Kind::Upload,
         };
@@ -142,6 +150,7 @@ impl Maker {
             Kind::Generate(maker) => maker.make(shard, brick).await,
             Kind::Import(maker) => maker.make(shard, brick).await,
             Kind::Patch(maker) => maker.make(shard, brick).await,
+            Kind::Revive(maker) => Box::pin(maker.make(shard, brick)).await,
             Kind::Upload => Err(error!(Internal, "an upload's cells must be sent")),
         }
     }

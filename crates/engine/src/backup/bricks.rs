@@ -1,0 +1,115 @@
+//! What any node does with one brick, when the node that runs a backup or a restore asks.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use halocline_catalog::Located;
+use halocline_core::{Choice, Digest, Error, Result, ShardId, error};
+use halocline_platform::Account;
+use halocline_store::Contents;
+
+use super::Backups;
+use crate::{
+    local::errand,
+    source::{Run, Source},
+    vault::{Pack, SavedBrick, Vault},
+    wire::{CheckSaved, Named, SaveBrick, Saved, StoredTile},
+};
+
+/// The packs of one brick that are on their way at a time.
+const PACKS_AT_ONCE: usize = 4;
+
+impl Backups {
+    /// Reads from a shard where it was lately, or else where it is now. It has the same cells anywhere.
+    pub(super) async fn with_source<T, F: Future<Output = Result<T>>>(
+        &self,
+        shard: ShardId,
+        account: &Account,
+        read: impl Fn(Source, Digest) -> F,
+    ) -> Result<T> {
+        let (local, ShardId { stage, index }) = (&self.local, shard);
+        let read = |located: &Located| {
+            let lacking = || error!(Internal, "the version lacks shard {index}");
+            let manifest = *located.manifests.get(&index).ok_or_else(lacking)?;
+            let replicas = local.replicas(&located.placement, index);
+            let nodes = replicas.choose(Choice::turn(local.platform.host.random()));
+            let source = Source::new(local, shard, &nodes, account)
+                .striped(located.stripe_of(index).is_some())
+                .held(replicas.members().contains(local.me()));
+            Result::<_>::Ok(Box::pin(read(source, manifest)))
+        };
+        let recent = local.catalog.locate_recent(stage, &[index]).await?;
+        if let Ok(found) = read(&recent)?.await {
+            return Ok(found);
+        }
+        let located = local.catalog.locate(stage, Some(vec![index])).await?;
+        let lost = |cause: Error| error!(Unavailable, "no replica can give part of it: {cause}");
+        read(&located)?.await.map_err(lost)
+    }
+
+    /// Writes those of a brick's packs that the vault lacks, and then the brick's record.
+    pub(crate) async fn save_brick(&self, call: SaveBrick) -> Result<Saved> {
+        let (vault, account, entry) = (self.vault(&call.url), errand(call.user), call.entry);
+        vault.check_mark(&call.mark).await?;
+        let open =
+            |source: Source, _| async move { Ok(source.open(entry).await?.contents().clone()) };
+        let contents = self.with_source(call.shard, &account, open).await?;
+        let packs = Pack::all_of(&contents, call.time_axis);
+        let saves = packs.iter().map(|it| self.save_pack(&vault, &call, &contents, it, &account));
+        let saves = stream::iter(Vec::from_iter(saves)).buffer_unordered(PACKS_AT_ONCE);
+        let copied_bytes = saves.try_collect::<Vec<_>>().await?.into_iter().sum();
+        self.local.platform.host.reached("backup.packs_written");
+        Ok(Saved { entry, record: vault.put(&packs).await?, copied_bytes })
+    }
+
+    /// Gives the number of bytes that it had to write.
+    async fn save_pack(
+        &self,
+        vault: &Vault,
+        call: &SaveBrick,
+        contents: &Contents,
+        pack: &Pack,
+        account: &Account,
+    ) -> Result<u64> {
+        let is_there = vault.has_pack(pack).await?;
+        if is_there && !call.verify {
+            return Ok(0);
+        }
+        let _memory = self.reserve(2 * pack.plain_bytes()).await;
+        if is_there {
+            return vault.verify_pack(pack, &self.local, account.share).await.map(|()| 0);
+        }
+        let (part, positions) = (contents.tiling.clone(), contents.tiling.positions());
+        let wanted = pack.tiles.iter().map(|it| (part.tile(&positions.point(it.number)), it.hash));
+        let wanted = Vec::from_iter(wanted);
+        let is_wanted = move |tile: &StoredTile, _: &[u8]| {
+            wanted.iter().any(|(region, hash)| *hash == tile.cells.hash && *region == tile.region)
+        };
+        let tiles = pack.tiles.iter().map(|tile| tile.number).collect();
+        let run = &Run { brick: Named::Entry(call.entry), dtype: pack.dtype, part, tiles };
+        let read = |source: Source, _| {
+            let is_wanted = is_wanted.clone();
+            async move { source.read_checked(run, is_wanted).await }
+        };
+        let tiles = self.with_source(call.shard, account, read).await?;
+        let encode = move || Pack::encode(tiles.iter().map(|tile| &tile.cells.encoded[..]));
+        let file = self.local.workers().compute(account.share, encode).await;
+        let bytes = file.len() as u64;
+        vault.add_pack(pack, file).await.map(|()| bytes)
+    }
+
+    /// Reads and checks every tile of a brick in a vault, and gives the size of its cells.
+    pub(crate) async fn check_saved(&self, call: CheckSaved) -> Result<u64> {
+        let (vault, share) = (&self.vault(&call.url), errand(call.user).share);
+        let packs: SavedBrick = vault.get(call.record).await?;
+        let check = |pack: Pack| async move {
+            let _memory = self.reserve(pack.plain_bytes()).await;
+            vault.read_pack(&pack, &self.local, share).await.map(|_| pack.plain_bytes())
+        };
+        let checks = stream::iter(packs).map(check).buffer_unordered(PACKS_AT_ONCE);
+        Ok(checks.try_collect::<Vec<_>>().await?.into_iter().sum())
+    }
+
+    async fn reserve(&self, bytes: u64) -> crate::Reservation {
+        let bytes = bytes.min(self.memory.bytes());
+        self.memory.reserve(bytes).await.and(self.local.memory.clients.reserve(bytes).await)
+    }
+}

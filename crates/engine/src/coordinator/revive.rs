@@ -1,0 +1,48 @@
+//! Recording the job that brings one version back from a backup.
+
+use halocline_catalog::{Input, Overwrite, Submission, Version};
+use halocline_core::{Digest, JobId, Op, Program, Result};
+
+use super::Coordinator;
+use crate::vault::{SavedVersion, Vault};
+
+impl Coordinator {
+    /// Starts the job. The version keeps its layout, and goes on the nodes of the one `before` it,
+    /// so that the two share their files as they did.
+    pub(crate) async fn revive(
+        &self,
+        admin: &str,
+        name: &str,
+        version: &SavedVersion,
+        (vault, backup): (&Vault, Digest),
+        before: Option<&Version>,
+    ) -> Result<JobId> {
+        let op = Op::Revive { url: vault.url.clone(), shards: version.shards };
+        let program = Program::create(op, version.schema.clone());
+        let placing = self.place_in(Some(version.layout.clone()), admin, &program, before, true);
+        let (layout, placement) = placing.await?;
+        let submission = Submission {
+            request_id: format!("restore-{:016x}", self.local.platform.host.random()),
+            user: admin.into(),
+            is_admin: true,
+            output: name.into(),
+            description: version.description.clone(),
+            input: Input::Fresh(placement),
+            program,
+            layout,
+            labels: version.labels.clone(),
+            reuse: true,
+            ttl: None,
+            overwrite: Some(Overwrite::Never),
+            replacing: None,
+            protect: halocline_core::Protect::Copies,
+            body: None,
+            trust_checks_within: None,
+            revival: Some(Box::new(version.revival(backup))),
+        };
+        let job = self.local.catalog.submit(submission).await?;
+        let id = job.id;
+        self.take_up(job, None);
+        Ok(id)
+    }
+}

@@ -1,0 +1,256 @@
+"""`halocline backup` and `restore-backup`, to a folder and to a real S3 server."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import tarfile
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+
+import halocline
+from conftest import started
+from importing import Importer as Site
+from storage import BUCKET, Gate, gated, serving
+from support import assert_same, sea
+
+STORED = Path(__file__).parent / "stored" / "backups"
+
+
+@contextmanager
+def site_at(folder: Path, name: str, bucket: str = "", nodes: int = 5) -> Iterator[Site]:
+    """A cluster that may write in `folder`, apart from `kept` there."""
+    own = f'[[location]]\nurl = "file://{folder}"\nwrite = true\n'
+    kept = f'[[location]]\nurl = "file://{folder}/kept"\n'
+    (folder / "kept").mkdir(exist_ok=True)
+    (locations := folder / f"{name}.toml").write_text(own + kept + bucket)
+    flags = ("--locations", locations, "--brick-bytes", 1 << 17, "--copies", min(nodes, 3))
+    with (
+        started(folder / name, *flags, nodes=nodes) as cluster,
+        halocline.connect(cluster.dir) as client,
+    ):
+        yield Site(cluster, client, folder)
+
+
+def ask(site: Site, *arguments: object) -> Any:
+    return json.loads(site.cluster.run(*arguments, "--json").stdout)
+
+
+def refusal(site: Site, *arguments: object) -> str:
+    done = site.cluster.run(*arguments, check=False)
+    assert done.returncode == 1, done.stdout + done.stderr
+    return done.stderr
+
+
+def record(site: Site, name: str) -> list[Any]:
+    """All that a user can learn of a name's versions, apart from the room that they take."""
+    listed = [it | {"stored_bytes": 0, "rim_bytes": 0} for it in ask(site, "versions", name)]
+    arrays = site.client.versions(name)
+    labels = [repr((it.attrs, it.to_xarray().coords.to_dataset().to_dict())) for it in arrays]
+    return [listed, labels, [hash(array.read().tobytes()) for array in arrays]]
+
+
+def fill(site: Site) -> None:
+    """An archive of another user's, with an append, and computed and removed arrays."""
+    token = site.cluster.run("token", "create", "ana").stdout.strip()
+    with halocline.connect(site.cluster.file["url"], token) as ana:
+        ana.put("sst", sea(200)[:199], chunks={"time": 10, "lat": 20, "lon": 20})
+        ana.put("sst", sea(200)[199:], append_dim="time")
+    site.client["sst"].isel(time=slice(7, 150)).cumsum("time").submit("heat", ttl="9d").result()
+    site.client["sst"].mean("time").submit("mean").result()
+    site.client.put("old", np.arange(5), ["x"])
+    site.client.delete("old")
+    site.cluster.run("chown", "heat", "ana")
+    site.cluster.run("quota", "ana", "1GiB")
+    site.cluster.run("policy", "--default-ttl", "30d")
+
+
+NAMES = ["heat", "mean", "old", "sst"]
+
+
+@pytest.fixture(scope="module")
+def old(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Site]:
+    """A cluster that has been backed up to `vault` in its folder."""
+    with site_at(tmp_path_factory.mktemp("backups"), "old") as site:
+        fill(site)
+        site.cluster.run("backup", f"file://{site.folder}/vault")
+        yield site
+
+
+@pytest.fixture(scope="module")
+def empty(old: Site) -> Iterator[Site]:
+    with site_at(old.folder, "empty") as site:
+        yield site
+
+
+def test_a_restore_brings_back_names_versions_owners_and_bits(old: Site) -> None:
+    url = f"file://{old.folder}/vault"
+    with site_at(old.folder, "new") as new:
+        new.client.put("mean", np.arange(3), ["x"])
+        assert 'another array named "mean"' in refusal(new, "restore-backup", url)
+        assert [array.name for array in new.client.list()] == ["mean"]
+        new.client.delete("mean", purge=True)
+
+        assert ask(new, "restore-backup", url)["versions"] == 5
+        for name in ["heat", "old", "sst"]:
+            assert record(new, name) == record(old, name)
+        assert new.client["mean"].version == 2
+        assert_same(new.client["mean"].read(), old.client["mean"].read())
+        assert [array.name for array in new.client.list()] == ["heat", "mean", "sst"]
+        assert re.search(r"heat +ana .* [89]d", new.cluster.run("du").stdout)
+        usage = ask(new, "df")
+        assert usage["policy"] == ask(old, "df")["policy"]
+        assert {it["user"]: it["quota_bytes"] for it in usage["users"]}["ana"] == 1 << 30
+        assert usage["bytes"] <= 1.1 * ask(old, "df")["bytes"]
+        copies = new.client.verify("sst")
+        assert copies["copies_good"] == 3 * copies["bricks"]
+        job = next(it for it in new.client.jobs() if it.output == "heat")
+        assert "part of a restore" in refusal(new, "resubmit", job.id)
+
+        new.client.put("sst", sea(201)[200:], append_dim="time")
+        assert ask(new, "restore-backup", url)["versions_skipped"] == 5
+        assert new.client["sst"].shape[0] == 201
+
+
+def test_a_second_backup_copies_about_what_changed(tmp_path: Path) -> None:
+    with site_at(tmp_path, "lab") as site:
+        url, data = f"file://{tmp_path}/vault", sea(401)
+        site.client.put("sst", data[:400], chunks={"time": 10})
+        first = ask(site, "backup", url)
+        assert ask(site, "backup", url)["bytes_copied"] == 0
+        site.client.put("sst", data[400:], append_dim="time")
+        assert 0 < ask(site, "backup", url)["bytes_copied"] < first["bytes_copied"] / 20
+
+        site.client.delete("sst", purge=True)
+        site.cluster.run("restore-backup", url, "--backup", first["backup"])
+        assert_same(site.client["sst"].read(), data[:400].values)
+
+
+def flip(path: Path) -> None:
+    data = bytearray(path.read_bytes())
+    data[len(data) // 2] ^= 0x40
+    path.write_bytes(data)
+
+
+@pytest.mark.parametrize("harm", [flip, Path.unlink, lambda path: path.write_bytes(b"")])
+@pytest.mark.parametrize("files", ["packs/*/*", "records/*/*", "backups/*.finished"])
+def test_a_damaged_backup_is_refused_before_anything_is_restored(
+    old: Site, empty: Site, files: str, harm: Callable[[Path], object]
+) -> None:
+    shutil.copytree(old.folder / "vault", vault := old.path())
+    harm(victim := max(vault.glob(files)))
+    message = refusal(empty, "restore-backup", f"file://{vault}")
+    if harm is Path.unlink and victim.suffix:
+        assert "is unfinished" in message
+    else:
+        assert f"damaged: file://{victim}" in message
+    assert empty.client.jobs() == []
+
+
+def test_a_later_backup_mends_what_is_missing_and_can_find_what_is_damaged(old: Site) -> None:
+    shutil.copytree(old.folder / "vault", vault := old.path())
+    flip(victim := max(vault.glob("packs/*/*")))
+    url = f"file://{vault}"
+    assert str(victim) in refusal(old, "backup", url, "--verify")
+    message = refusal(old, "restore-backup", url, "--check")
+    found = re.search(r"backup 2-\w+ .* is unfinished.* --backup (1-\w+)", message)
+    assert found, message
+    victim.unlink()
+    old.cluster.run("backup", url)
+    old.cluster.run("restore-backup", url, "--check", "--backup", found[1])
+
+
+def test_only_an_administrator_may_and_only_in_the_allowed_places(old: Site) -> None:
+    folder, token = old.folder, old.cluster.run("token", "create", "bo").stdout.strip()
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("HALOCLINE_TOKEN", token)
+        for command in ["backup", "restore-backup"]:
+            cluster = ["--cluster", old.cluster.file["url"]]
+            assert "administrator" in refusal(old, command, f"file://{folder}/vault", *cluster)
+    for url, cause in [
+        (f"file://{folder}-beside", "in no location"),
+        (f"file://{folder}/kept/new", "may only read"),
+        (f"file://{folder}", "something other than backups"),
+        (f"{folder}/new", "give a file:// or s3:// URL"),
+    ]:
+        assert cause in refusal(old, "backup", url)
+    assert "no backup at" in refusal(old, "restore-backup", f"file://{folder}/none")
+
+
+def kill_the_driver_and_the_leader(site: Site) -> None:
+    """Kills two nodes. A command starts at the first."""
+    nodes = site.cluster.file["nodes"]
+    url = next(it["url"] for it in site.client.status()["nodes"] if it["leader"])
+    second = next((node for node in nodes[1:] if node["url"] == url), nodes[1])
+    for node in [nodes[0], second]:
+        os.kill(node["pid"], signal.SIGKILL)
+
+
+def give_parity(site: Site) -> None:
+    (job := site.client["sst"].cummax("time").submit("heat", protect="parity")).result()
+    assert ask(site, "job", job.id)["protection"].startswith("parity")
+
+
+def test_parity_is_backed_up_with_two_holders_down_and_restored_on_one_node(tmp_path: Path) -> None:
+    url = f"file://{tmp_path}/vault"
+    with site_at(tmp_path, "old", nodes=8) as old:
+        old.client.put("sst", sea(200), chunks={"time": 10, "lat": 20, "lon": 20})
+        give_parity(old)
+        before = record(old, "heat")
+        kill_the_driver_and_the_leader(old)
+        old.cluster.run("backup", url)
+    with site_at(tmp_path, "new", nodes=1) as new:
+        new.cluster.run("restore-backup", url, "--only", "heat")
+        assert [array.name for array in new.client.list()] == ["heat"]
+        assert record(new, "heat") == before
+
+
+def test_both_go_on_through_a_purge_and_the_loss_of_two_nodes(minio: str, tmp_path: Path) -> None:
+    """The source has eight nodes and a version with parity, and the new cluster has five."""
+    url, gate = f"s3://{BUCKET}/vault", Gate()
+    with (
+        serving(minio, tmp_path) as storage,
+        gated(storage, gate) as slow,
+        ThreadPoolExecutor() as pool,
+    ):
+        bucket = slow.location("vault", write=True)
+        with site_at(tmp_path, "old", bucket=bucket, nodes=8) as old:
+            fill(old)
+            give_parity(old)
+            before = [record(old, name) for name in NAMES]
+            with gate.shut(b"PUT .*/packs/"):
+                backup = pool.submit(ask, old, "backup", url)
+                gate.wait_for_a_request()
+                old.client["sst"].ffill("time").submit("later").result()
+                old.client.delete("sst", purge=True)
+                kill_the_driver_and_the_leader(old)
+            assert backup.result()["names"] == len(NAMES)
+
+        with site_at(tmp_path, "new", bucket=bucket) as new:
+            with gate.shut(b"GET .*/packs/", when=lambda: bool(new.client.jobs())):
+                restore = pool.submit(ask, new, "restore-backup", url)
+                gate.wait_for_a_request()
+                kill_the_driver_and_the_leader(new)
+            restore.result()
+            assert [record(new, name) for name in NAMES] == before
+
+
+def test_a_backup_of_format_1_is_restored_and_a_later_format_is_refused(tmp_path: Path) -> None:
+    with tarfile.open(STORED / "format-1.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    with site_at(tmp_path, "lab") as site:
+        site.cluster.run("restore-backup", url := f"file://{tmp_path}/vault")
+        cells = np.arange(41 * 6, dtype=np.float32).reshape(41, 6) / 8
+        assert_same(site.client.open("sst", 1).read(), cells[:40])
+        assert_same(site.client["sst"].read(), cells)
+        assert_same(site.client["heat"].read(), cells.cumsum(0))
+        assert site.client["sst"].attrs["units"] == "degC"
+        (tmp_path / "vault" / "halocline-backup").write_text("Halocline backup, format 2\n")
+        assert "have format 2" in refusal(site, "restore-backup", url)
