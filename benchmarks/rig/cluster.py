@@ -57,9 +57,9 @@ class Cluster:
             raise SystemExit(f"{' '.join(command)} failed: {done.stderr}")
         return json.loads(done.stdout)
 
-    def call(self, method: str, route: str) -> bytes:
+    def call(self, method: str, route: str, node: int = 0) -> bytes:
         headers = {"Authorization": f"Bearer {self.token}"}
-        request = Request(f"{self.urls[0]}/v1/{route}", headers=headers, method=method)
+        request = Request(f"{self.urls[node]}/v1/{route}", headers=headers, method=method)
         with self._opener.open(request, timeout=COMMAND_SECONDS) as response:
             return bytes(response.read())
 

@@ -10,11 +10,13 @@ from .faults import FAULTS
 from .jobs import JOBS, MAIN_JOBS
 
 #: A link's rate, as a multiple of that of all a node's disks.
-LINKS = {"thin": 0.25, "half": 0.5, "even": 1, "fat": 3}
+LINKS = {"thin": 0.25, "half": 0.5, "two-thirds": 2 / 3, "even": 1, "fat": 3}
 #: The setting in which nothing is slowed.
 BARE = "bare"
 #: Small jobs, alone and then beside whole-array cumsums.
 DAY = "day"
+#: Reads of the source, the loss of two nodes, and the repair.
+UPKEEP = "upkeep"
 #: Shapes, each with its chunks.
 PRESETS = {
     "deep": ("time=256,depth=50,lat=192,lon=320", "time=8"),
@@ -68,7 +70,13 @@ def parse() -> Options:
     add = parser.add_argument
     add("builds", nargs="+", type=Path, help="release binaries, which take turns")
     add("--setting", choices=[*LINKS, BARE], default="even", help="how fast the links are")
-    add("--jobs", nargs="+", choices=[*JOBS, DAY], default=list(MAIN_JOBS), help="what to time")
+    add(
+        "--jobs",
+        nargs="+",
+        choices=[*JOBS, DAY, UPKEEP],
+        default=list(MAIN_JOBS),
+        help="what to time",
+    )
     add("--repeats", type=int, default=3, help="runs of each job by each build")
     add("--nodes", type=int, default=12, help="the size of the cluster")
     add("--disk", type=float, default=40, help="MB/s of each disk")

@@ -12,8 +12,9 @@ from .cluster import Cluster, started
 from .faults import striking
 from .jobs import JOBS, SHORT_FILL, Job, Json
 from .network import Link
-from .options import DAY, Options
+from .options import DAY, UPKEEP, Options
 from .trace import tracing
+from .upkeep import time_upkeep
 
 #: The limit allows for one whole copy of the output, and the parity that would survive two losses.
 OUTPUTS_IN_LIMIT = 1.25
@@ -36,6 +37,9 @@ def measure(build: Path, job: str, seed: int, links: list[Link], options: Option
         source = _make_source(cluster, seed, options)
         if job == DAY:
             figures, details = _time_day(cluster, source, seed, options)
+        elif job == UPKEEP:
+            with _conditions(cluster, options):
+                figures, details = time_upkeep(cluster, source, seed), source
         else:
             figures, details = _time_job(cluster, source, JOBS[job], options)
     return Run(job, str(build), seed, figures, details)

@@ -35,6 +35,16 @@ class Array(Plan):
         """How it was made: its `kind`, and for a job's output the source, version and steps."""
         return frozen(self._source["made_by"])
 
+    @property
+    def protection(self) -> str:
+        """How it survives the loss of nodes: `"parity"` if any of it has that, or `"copies"`."""
+        return str(self._source["protection"])
+
+    @property
+    def disk_bytes(self) -> int:
+        """What its copies and parity take on all disks together, without rims."""
+        return int(self._described()["disk_bytes"])
+
     @cached_property
     def attrs(self) -> dict[str, Any]:
         """Its attributes. To change them, use `assign_attrs`."""

@@ -8,7 +8,7 @@ import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Literal, Self
 
 from ._access import AccessCalls
 from ._append import Key, Region, aligned, edit, key_labels, placing
@@ -269,6 +269,12 @@ class Client(AccessCalls, Space):
         """Makes `version`, or the newest that is not current, current again under a new number."""
         target = route("arrays", name, "restore")
         return Array(self._session, self._change(target, version=version, ttl=ttl_text(ttl)))
+
+    def protect(self, name: str, protection: Literal["copies", "parity"]) -> Job:
+        """Starts a job that stores a computed array again in that way, as its next version."""
+        if protection not in ("copies", "parity"):
+            raise Invalid(f'protection is "copies" or "parity", not {protection!r:.40}')
+        return self.open(name).submit(name, protect=protection)
 
     def versions(self, name: str) -> list[Array]:
         """The versions of an array that can still be read."""

@@ -58,6 +58,12 @@ class Job(ReadOnly):
         """Once it has ended: counts such as `chunks_reused`, and `seconds` by phase."""
         return dict(self._refresh()["stats"])
 
+    @property
+    def protection(self) -> str | None:
+        """Once it has committed: whether its output got copies or parity, and why, in words."""
+        protection: str | None = self._refresh()["protection"]
+        return protection
+
     def result(self, timeout: float | None = None) -> Array:
         """Waits for the version that the job commits.
 

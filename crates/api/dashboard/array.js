@@ -43,6 +43,7 @@ function describe(array) {
     ["Chunks", dims.length > 0 && byDim(dims, array.chunks)],
     ["Type", array.dtype],
     ["Size", `${size(array.bytes)}; a stored copy is ${size(array.stored_bytes)}`],
+    ["Protection", `${array.protection}; ${size(array.disk_bytes ?? 0)} on all disks`],
     ["Committed", `${time(array.created_ms)} by ${array.user}`],
     [
       "Made by",

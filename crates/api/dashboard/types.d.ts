@@ -71,6 +71,8 @@ interface ArrayInfo {
   dtype: string;
   bytes: number;
   stored_bytes: number;
+  protection: "copies" | "parity";
+  disk_bytes?: number;
   user: string;
   created_ms: number;
   made_by: Origin;

@@ -4,7 +4,8 @@ use std::net::SocketAddr;
 
 use halocline_catalog::{self as catalog, Version};
 use halocline_core::{
-    Attrs, CoordValues, Labels, Region, Result, drop_ranges, error, limits, parse_stored_json,
+    Attrs, CoordValues, Labels, Protect, Region, Result, drop_ranges, error, limits,
+    parse_stored_json,
 };
 use halocline_planner::Explained;
 use halocline_protocol::check_unique_keys;
@@ -77,6 +78,8 @@ pub fn array(version: &Version) -> Result<ArrayInfo> {
         schema: (&version.schema).into(),
         bytes: version.schema.bytes(),
         stored_bytes: version.stored_bytes,
+        protection: if version.striped_bytes > 0 { Protect::Parity } else { Protect::Copies },
+        disk_bytes: None,
         rim_bytes: None,
         brick_shape: cuts.iter().map(|cut| cut.brick).collect(),
         tile_shape: cuts.iter().map(|cut| cut.tile).collect(),

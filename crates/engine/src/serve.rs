@@ -112,7 +112,10 @@ impl Engine {
             Message::CheckSaved(call) => reply(call, |call| self.backups.check_saved(call)).await,
             Message::Check(call) => reply(call, |call| self.replicator.check(call)).await,
             Message::RunTest(call) => reply(call, |call| self.probe.run_here(call.test)).await,
-            Message::GetFiller(call) => reply(call, |_| async { Ok(Probe::filler()) }).await,
+            Message::GetFiller(call) => {
+                reply(call, async |call| Ok(Probe::filler(call.bytes))).await
+            }
+            Message::GetRates(call) => reply(call, |call| self.probe.rates_here(call)).await,
             Message::GetUsage(call) => reply(call, |_| async { Ok(self.probe.usage_here()) }).await,
         }
     }

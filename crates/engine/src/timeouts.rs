@@ -135,3 +135,6 @@ const _: () = {
     // Workers keep their runs while a coordinator gives up and its successor starts.
     assert!(is_shorter(STAGE_STUCK.saturating_add(REJOIN), RUN_LEASE));
 };
+
+/// The longest that a node times its disk and link for, as a large job starts.
+pub const RATE_TEST: Duration = Duration::from_millis(500);

@@ -97,7 +97,7 @@ impl<'a> Client<'a> {
     }
 
     async fn submit(&self, output: &str, work: Work, expected: Option<Array>) -> Result<Job> {
-        let may_stripe = self.cluster.setup.settings.striping != Striping::Never;
+        let may_stripe = self.cluster.setup.settings.striping == Striping::Always;
         let is_archive = !(may_stripe && matches!(work, Work::Derive { .. }));
         let id = self.ledger.borrow_mut().request(expected, is_archive);
         let (reuse, repeats) = {

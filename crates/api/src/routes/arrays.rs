@@ -55,9 +55,15 @@ pub async fn info(
     }
     let attrs = Some(present::attrs(&version, &stored)?);
     let keys = Keys::read(&records(&version, &stored)?);
+    let disk_bytes = Some(version.disk_bytes(api.catalog().copies()));
     let rim_bytes = api.engine.rim_bytes(&version);
-    let json =
-        serde_json::to_vec(&ArrayInfo { attrs, keys, rim_bytes, ..present::array(&version)? });
+    let json = serde_json::to_vec(&ArrayInfo {
+        attrs,
+        keys,
+        disk_bytes,
+        rim_bytes,
+        ..present::array(&version)?
+    });
     let json = json.expect("plain data always serialises");
     let answer = ([(header::CONTENT_TYPE, "application/json")], json);
     Ok(match room {

@@ -34,9 +34,32 @@ pub struct Version {
     pub is_edited: bool,
     /// The version whose cells it brought back, if a restore made it.
     pub restored_from: Option<u64>,
+    /// The part of `stored_bytes` that is in stripes, and so has no further copies.
+    #[serde(default)]
+    pub striped_bytes: u64,
+    /// The size of those stripes' parities.
+    #[serde(default)]
+    pub parity_bytes: u64,
+}
+
+/// What a quota is charged for bytes that have copies, and for bytes in stripes. Quotas count one
+/// copy, and a stripe takes the place of three.
+pub(crate) fn charge_for(copied: u64, in_stripes: u64) -> u64 {
+    copied + in_stripes.div_ceil(Stripe::PARITIES as u64 + 1)
 }
 
 impl Version {
+    /// What it takes on all disks together, without rims, in a cluster that keeps so many copies.
+    pub fn disk_bytes(&self, copies: u32) -> u64 {
+        let copied = self.stored_bytes - self.striped_bytes;
+        copied * u64::from(copies) + self.striped_bytes + self.parity_bytes
+    }
+
+    /// What its owner is charged, if it shares nothing.
+    pub(crate) fn charge(&self) -> u64 {
+        charge_for(self.stored_bytes - self.striped_bytes, self.striped_bytes + self.parity_bytes)
+    }
+
     /// Whether its cells came from outside the cluster, so that no rerun brings them back. A change
     /// in place keeps that so, since the version that it was made from expires.
     pub fn is_archive(&self) -> bool {

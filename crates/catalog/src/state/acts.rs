@@ -136,7 +136,7 @@ impl State {
             restored_from: Some(number),
             ..self.record(old).clone()
         };
-        let (restored, charge) = (Some(Arc::new(version.clone())), version.stored_bytes);
+        let (restored, charge) = (Some(Arc::new(version.clone())), version.charge());
         let entry = Entry { restored, charge, superseded_ms: None, ..*old };
 
         // These cells are already charged to the last version that has them, and to the later

@@ -15,6 +15,7 @@ use super::{
 };
 use crate::{
     FinishedShard, Input, JobState, Outcome, ReplicaSetId, Stats, Submission, Verdict, Version,
+    model::charge_for,
 };
 
 impl State {
@@ -37,18 +38,20 @@ impl State {
             Outcome::Fail { error, unfinished } => {
                 self.end(id, JobState::Failed { error, unfinished }, wall_ms);
             }
-            Outcome::Commit { shards, stripes, paces } => match self.check_commit(id, &shards) {
-                Err(refusal) => self.fail(id, refusal, wall_ms),
-                Ok(()) => {
-                    self.check_protection(&shards, &stripes)?;
-                    let stale = self.stale_receipts(&shards)?;
-                    if !stale.is_empty() || self.would_strand_a_drain(&shards, &stripes) {
-                        return Ok(Verdict::Stale(stale));
+            Outcome::Commit { shards, stripes, paces } => {
+                match self.check_commit(id, &shards, &stripes) {
+                    Err(refusal) => self.fail(id, refusal, wall_ms),
+                    Ok(()) => {
+                        self.check_protection(&shards, &stripes)?;
+                        let stale = self.stale_receipts(&shards)?;
+                        if !stale.is_empty() || self.would_strand_a_drain(&shards, &stripes) {
+                            return Ok(Verdict::Stale(stale));
+                        }
+                        self.commit(id, &shards, stripes, wall_ms);
+                        self.note_paces(&paces);
                     }
-                    self.commit(id, &shards, stripes, wall_ms);
-                    self.note_paces(&paces);
                 }
-            },
+            }
         }
         self.job_mut(id).stats = stats;
         self.count_disagreements(id);
@@ -57,15 +60,20 @@ impl State {
 
     /// Repeats the checks of admission. The name may have another owner or version by now, and the
     /// output's size was only an estimate.
-    fn check_commit(&self, id: JobId, shards: &BTreeMap<u32, FinishedShard>) -> Result<()> {
+    fn check_commit(
+        &self,
+        id: JobId,
+        shards: &BTreeMap<u32, FinishedShard>,
+        stripes: &[Stripe],
+    ) -> Result<()> {
         let submission = &self.jobs[&id].submission;
         self.check_owner(&submission.by(), &submission.output)?;
         self.check_unmoved(submission)?;
         self.check_revival(submission)?;
         self.check_overwrite(submission)?;
         self.check_replacing(submission)?;
-        let stored = cell_bytes(shards);
-        let shared = self.overlap(submission, shards).map_or(0, |(_, bytes)| bytes);
+        let stored = Sizes::of(shards, stripes, |shard| shard.stored_bytes).charge();
+        let shared = self.overlap(submission, shards, stripes).map_or(0, |(_, bytes)| bytes);
         self.check_growth(submission, stored - shared)
     }
 
@@ -75,6 +83,7 @@ impl State {
         &self,
         job: &Submission,
         shards: &BTreeMap<u32, FinishedShard>,
+        stripes: &[Stripe],
     ) -> Option<(u64, u64)> {
         let (number, entry) = match job.revival {
             // The versions that a restore brings back before the last are never current.
@@ -83,8 +92,8 @@ impl State {
             }
             None => self.current(&job.output)?,
         };
-        let linked = shards.values().map(|shard| shard.shared_bytes.min(shard.stored_bytes));
-        Some((number, entry.charge.min(linked.sum())))
+        let linked = Sizes::of(shards, stripes, |shard| shard.shared_bytes.min(shard.stored_bytes));
+        Some((number, entry.charge.min(linked.charge())))
     }
 
     /// Refuses a job that reads the name it writes, if another version has been committed
@@ -119,6 +128,7 @@ impl State {
     ) {
         let submission = &self.jobs[&id].submission;
         let cells = StageId { job: id, index: submission.program.stages.len() as u32 - 1 };
+        let sizes = Sizes::of(shards, &stripes, |shard| shard.stored_bytes);
         let version = Version {
             name: submission.output.clone(),
             number: self.next_number(&submission.output),
@@ -129,7 +139,9 @@ impl State {
             user: submission.user.clone(),
             description: submission.description.clone(),
             created_ms: wall_ms,
-            stored_bytes: cell_bytes(shards),
+            stored_bytes: sizes.copied + sizes.striped,
+            striped_bytes: sizes.striped,
+            parity_bytes: sizes.parity,
             is_edited: matches!(submission.input, Input::Edit { .. }),
             restored_from: None,
         };
@@ -137,10 +149,10 @@ impl State {
             Some(revival) => revival.record(version),
             None => version,
         };
-        let (charge, is_computed) = (version.stored_bytes, self.is_computed(submission));
+        let (charge, is_computed) = (version.charge(), self.is_computed(submission));
         let entry = Entry { cells, restored: None, charge, is_computed, superseded_ms: None };
         let expires_ms = self.deadline_of(submission);
-        if let Some((number, bytes)) = self.overlap(submission, shards) {
+        if let Some((number, bytes)) = self.overlap(submission, shards, &stripes) {
             self.amend(&version.name, |name| name.discharge(number, bytes));
         }
         let job = self.jobs[&id].clone();
@@ -192,8 +204,33 @@ impl State {
     }
 }
 
-/// The size of one copy of the cells, without any parity.
-fn cell_bytes(shards: &BTreeMap<u32, FinishedShard>) -> u64 {
-    let data = shards.iter().filter(|(index, _)| !Stripe::is_parity(**index));
-    data.map(|(_, shard)| shard.stored_bytes).sum()
+/// Bytes of an output's shards, by how each is protected.
+#[derive(Default)]
+struct Sizes {
+    copied: u64,
+    striped: u64,
+    parity: u64,
+}
+
+impl Sizes {
+    fn of(
+        shards: &BTreeMap<u32, FinishedShard>,
+        stripes: &[Stripe],
+        bytes: fn(&FinishedShard) -> u64,
+    ) -> Self {
+        let members = BTreeSet::from_iter(stripes.iter().flat_map(|stripe| &stripe.members));
+        let mut sizes = Self::default();
+        for (index, shard) in shards {
+            match (Stripe::is_parity(*index), members.contains(index)) {
+                (true, _) => sizes.parity += bytes(shard),
+                (_, true) => sizes.striped += bytes(shard),
+                _ => sizes.copied += bytes(shard),
+            }
+        }
+        sizes
+    }
+
+    fn charge(&self) -> u64 {
+        charge_for(self.copied, self.striped + self.parity)
+    }
 }

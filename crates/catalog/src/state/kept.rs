@@ -2,7 +2,7 @@
 //!
 //! Such work can be made again, so it is not charged. It gives way instead, the oldest first.
 
-use halocline_core::{Counter, JobId};
+use halocline_core::{Counter, JobId, Protect};
 
 use super::State;
 use crate::{JobState, Submission};
@@ -37,7 +37,10 @@ impl State {
             written.map_or(0, |bytes| bytes / u64::from(self.copies)).max(work.reservation.bytes);
         match &job.state {
             _ if work.stages == 0 => 0,
-            JobState::Committed(version) => all.saturating_sub(version.stored_bytes),
+            JobState::Committed(version) => all.saturating_sub(match job.submission.protect {
+                Protect::Parity => version.charge(),
+                _ => version.stored_bytes,
+            }),
             _ => all,
         }
     }

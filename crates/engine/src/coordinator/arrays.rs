@@ -174,6 +174,16 @@ impl Arrays {
         held.filter_map(|it| it.sizes.get(&shard)).sum()
     }
 
+    /// About what one cell of an array takes on a disk, judged by the shards that the job reads.
+    pub fn bytes_a_cell(&self, array: Stored) -> f64 {
+        let Kept { layout, region, located, .. } = &self.0[&array];
+        let sizes = located.sizes.iter().filter(|(shard, _)| !Stripe::is_parity(**shard));
+        let mean =
+            sizes.clone().map(|(_, &it)| it as f64).sum::<f64>() / sizes.count().max(1) as f64;
+        let shards = layout.positions(region).cells().min(layout.shard_count().into());
+        mean * shards as f64 / region.cells().max(1) as f64
+    }
+
     /// Where any node can borrow what one shard of a stage is made from.
     pub fn loan(&self, spec: &Spec, shard: u32) -> Loan {
         let lend = |&array: &Stored| {

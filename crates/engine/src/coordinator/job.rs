@@ -196,7 +196,9 @@ impl JobDriver {
 
     async fn drive(&mut self, run: RunId, mut setup: StageSetup) -> StageOutcome {
         if run.stage.index == self.last_stage() && self.choice.is_none() {
-            self.choice = Some(Choice::of(&self.local, &self.job.submission));
+            self.choice = Some(
+                Choice::of(&self.local, &self.job.submission, &setup.spec, &self.arrays).await,
+            );
         }
         if run.stage.index == self.last_stage() && self.wants_stripes() {
             setup.spec.stripes = stripes::of_stage(&self.local, &setup, &self.arrays);

@@ -43,6 +43,8 @@ pub enum Rims {
 pub enum Striping {
     /// All have copies.
     Never,
+    /// The large ones that the cluster's measured disks and links will make sooner that way.
+    WhenFaster,
     /// All that can be, however small.
     Always,
 }
@@ -83,9 +85,9 @@ impl Default for Settings {
             lines: 32,
             rims: Rims::WhenThin,
             sharing: Sharing::WhenUseful,
-            // Stripes halve what a job writes, and shorten a cold scan if links are as fast as disks.
-            // They are off because they have yet to pass all the fault tests that copies pass, and
-            // keepers reuse no work. journal/parity.md lists what must come before they are turned on.
+            // With `WhenFaster`, a large job writes half as much, and ends sooner, if links are about as
+            // fast as disks. It is off until stripes pass all the fault tests that copies pass, which
+            // journal/parity.md lists. journal/protection.md has the rule.
             striping: Striping::Never,
         }
     }

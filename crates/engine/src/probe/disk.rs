@@ -12,9 +12,9 @@ use tokio::time::Instant;
 use super::{Probe, Timing};
 
 /// The size of one read or write, and how many of each are under way at once.
-const BLOCK_BYTES: u64 = 4 << 20;
+pub const BLOCK_BYTES: u64 = 4 << 20;
 const STREAMS: u64 = 4;
-const ALIGN: u64 = DIRECT_ALIGN as u64;
+pub const ALIGN: u64 = DIRECT_ALIGN as u64;
 
 /// Part of a stored file.
 #[derive(Clone)]
@@ -47,8 +47,9 @@ pub async fn read_and_write(
     write_bytes: u64,
 ) -> Result<Timing> {
     let blocks = Mutex::new(blocks(probe, shards, read_bytes).await?.into_iter());
-    let scratch = scratch_files(probe, write_bytes).await?;
-    let (pattern, each) = (Arc::new(noise()), (write_bytes / STREAMS).next_multiple_of(ALIGN));
+    let scratch = scratch_files(probe, write_bytes, STREAMS).await?;
+    let (pattern, each) =
+        (Arc::new(noise(BLOCK_BYTES)), (write_bytes / STREAMS).next_multiple_of(ALIGN));
 
     let start = Instant::now();
     let reads = try_join_all((0..STREAMS).map(|_| read(probe, &blocks)));
@@ -94,8 +95,9 @@ async fn blocks(probe: &Probe, shards: Vec<ShardId>, bytes: u64) -> Result<Vec<B
     Ok(chosen)
 }
 
-/// Open files that have no name, so that they vanish however the test ends.
-async fn scratch_files(probe: &Probe, bytes: u64) -> Result<Vec<Arc<dyn File>>> {
+/// Open files that have no name, so that they vanish however the test ends. They are made under
+/// so many `names`, and those that had the same name are on the same disk.
+pub async fn scratch_files(probe: &Probe, bytes: u64, names: u64) -> Result<Vec<Arc<dyn File>>> {
     let (platform, node) = (probe.platform.clone(), probe.catalog.me().addr.clone());
     let creating = probe.store.blocking(move |_| {
         let free = platform.disk.space()?.free;
@@ -106,8 +108,9 @@ async fn scratch_files(probe: &Probe, bytes: u64) -> Result<Vec<Arc<dyn File>>> 
             free >> 20,
             bytes >> 20
         );
-        let create = |_| {
-            let path = format!("probe-{:016x}", platform.host.random());
+        let test = platform.host.random();
+        let create = |stream| {
+            let path = format!("probe-{test:016x}-{}", stream % names);
             let file = platform.disk.open(&path, Access::Direct)?;
             platform.disk.remove_file(&path)?;
             Ok(file)
@@ -118,8 +121,8 @@ async fn scratch_files(probe: &Probe, bytes: u64) -> Result<Vec<Arc<dyn File>>> 
 }
 
 /// A block that a disk can neither compress nor skip.
-fn noise() -> Buffer {
-    let mut block = Buffer::new(BLOCK_BYTES as usize);
+pub fn noise(bytes: u64) -> Buffer {
+    let mut block = Buffer::new(bytes as usize);
     for (place, bytes) in block.chunks_exact_mut(size_of::<Digest>()).enumerate() {
         bytes.copy_from_slice(&Digest::of(&place.to_le_bytes()).0);
     }

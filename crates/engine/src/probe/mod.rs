@@ -1,8 +1,9 @@
-//! Measurements of the hardware, which a benchmark compares jobs with.
+//! Measurements of the hardware, which a benchmark compares jobs with, and by which a job chooses its protection.
 //!
 //! The node that a client asks calls all the others at once. Each of them runs its own [`Test`].
 
 mod disk;
+mod rates;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -12,11 +13,12 @@ use halocline_catalog::{Catalog, Version};
 use halocline_core::{Peer, Result, ShardId};
 use halocline_platform::Platform;
 use halocline_store::Store;
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
     local::Peers,
-    wire::{GetFiller, GetUsage, NodeUsage, RunTest, Test, Timing},
+    wire::{GetFiller, GetUsage, NodeUsage, Rates, RunTest, Test, Timing},
 };
 
 /// How long each node downloads for, how much it asks for in one call, and how many calls it has open.
@@ -30,6 +32,8 @@ pub struct Probe {
     pub(crate) catalog: Catalog,
     pub(crate) store: Store,
     pub(crate) peers: Peers,
+    /// The rates that this node last found while it had no other work.
+    pub(crate) undisturbed: Mutex<Option<Rates>>,
 }
 
 impl Probe {
@@ -121,12 +125,12 @@ impl Probe {
     }
 
     /// The bytes that another node downloads in its test of the network.
-    pub(crate) fn filler() -> Bytes {
-        Bytes::from_static(&[0; FILLER_BYTES])
+    pub(crate) fn filler(bytes: usize) -> Bytes {
+        Bytes::from_static(&[0; FILLER_BYTES]).slice(..bytes.min(FILLER_BYTES))
     }
 
     async fn download(&self, from: &[Peer]) -> Result<Timing> {
-        let fetch = |node| self.peers.call(node, &GetFiller {}, None);
+        let fetch = |node| self.peers.call(node, &GetFiller { bytes: FILLER_BYTES }, None);
         // The first calls open the connections, and are not timed.
         try_join_all(from.iter().map(fetch)).await?;
         let start = Instant::now();

@@ -194,7 +194,10 @@ calls! {
     Control RunTest { test: Test } -> Timing;
 
     /// Asks for bytes that mean nothing, to time the network.
-    Bulk GetFiller {} -> Bytes;
+    Bulk GetFiller { bytes: usize } -> Bytes;
+
+    /// Has a node time its disk over so many bytes, and meanwhile its link from another node.
+    Control GetRates { from: Peer, bytes: u64 } -> Rates;
 
     Control GetUsage {} -> NodeUsage;
 }

@@ -1,4 +1,4 @@
-//! The measurements that a benchmark asks of each node.
+//! The measurements that a benchmark or a coordinator asks of each node.
 
 use std::time::Duration;
 
@@ -34,4 +34,13 @@ pub struct NodeUsage {
     pub cpu: Duration,
     /// Bytes that came from a disk, and not from the page cache.
     pub disk_bytes_read: u64,
+}
+
+/// What one node's hardware can do.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Rates {
+    /// Bytes a second, of all its disks together.
+    pub disk: u64,
+    pub link: u64,
+    pub cores: u64,
 }

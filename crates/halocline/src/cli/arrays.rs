@@ -6,10 +6,10 @@ use anyhow::Result;
 use halocline_core::{Schema, ensure, error};
 use serde_json::{Value, json};
 
-use super::{Shown, usage::expiry, values::Named};
+use super::{Shown, jobs::Running, usage::expiry, values::Named};
 use crate::{
     client::Client,
-    model::{ArrayInfo, ArrayUsage, Origin, UrlRequest, Verification},
+    model::{ArrayInfo, ArrayUsage, Origin, Submit, UrlRequest, Verification},
     node,
     output::{Output, by_dim, counted, headed, join, size, table, time},
 };
@@ -46,6 +46,16 @@ pub enum Command {
         /// Drop its versions at once, and free their space
         #[arg(long)]
         purge: bool,
+    },
+    /// Store a computed array again, with copies or with parity, as its next version
+    Protect {
+        /// The array's name
+        name: Named,
+        /// How it is to survive the loss of two nodes
+        #[arg(value_parser = ["copies", "parity"])]
+        protection: String,
+        #[command(flatten)]
+        running: Running,
     },
     /// Read and check every copy of a version. Damaged copies are repaired
     Verify {
@@ -87,6 +97,17 @@ impl Command {
                     format!("Removed {name}. {kept}")
                 };
                 out.show(&json!({"name": name, "purged": purge}), text);
+            }
+            Self::Protect { name, protection, running } => {
+                ensure!(
+                    name.version.is_none(),
+                    Invalid,
+                    "protect converts the current version; leave out the @"
+                );
+                let array = name.open(client).await?;
+                let request = Client::request(&array, Vec::new(), &array.name);
+                let (protect, reuse) = (protection.parse()?, !running.no_reuse);
+                running.submit(client, &Submit { protect, reuse, ..request }, out).await?;
             }
             Self::Verify { array } => verify(client, &array.open(client).await?, out).await?,
         }
@@ -146,11 +167,13 @@ fn details(array: &ArrayInfo, usage: &ArrayUsage) -> String {
         ("chunks", format!("{} ({chunks} in all)", by_dim(dims, &schema.chunks))),
         ("grid origin", by_dim(dims, &schema.grid_origin)),
         ("size", format!("{} (a stored copy is {})", size(array.bytes), size(array.stored_bytes))),
+        ("protection", array.protection.to_string()),
         ("committed", format!("{} by {}", time(array.created_ms), array.user)),
         ("made by", origin(&array.made_by)),
         ("owner", usage.owner.clone()),
     ];
     let optional = [
+        array.disk_bytes.map(|bytes| ("on disk", format!("{} in all", size(bytes)))),
         array.rim_bytes.map(|bytes| ("rims", format!("up to about {} in all", size(bytes)))),
         array.restored_from.map(|number| ("restored from", format!("version {number}"))),
         (usage.version == Some(array.version)).then(|| ("expires", expiry(usage))),

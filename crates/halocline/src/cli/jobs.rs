@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use halocline_core::{Region, error};
+use halocline_core::{Protect, Region, error};
 
 use super::{Shown, arrays::origin};
 use crate::{
     client::{Client, committed},
     interrupt::Interrupt,
-    model::{Job, JobState, Origin, Progress, Ranges},
+    model::{Job, JobState, Origin, Progress, Ranges, Submit},
     output::{Output, Unit, by_dim, counted, headed, join, size, table, time},
 };
 
@@ -72,6 +72,21 @@ impl Running {
     /// A small job ends within this wait, and so takes one round trip.
     pub fn first_wait(&self) -> Duration {
         if self.detach { Duration::ZERO } else { TICK }
+    }
+
+    /// Runs a job. It says why its output has its protection, unless that is copies, unasked.
+    pub async fn submit(&self, client: &Client, request: &Submit, out: Output) -> Result<()> {
+        let job = client.submit(request, self.first_wait()).await?;
+        if self.detach {
+            return self.finish(client, job, out).await;
+        }
+        let job = watch(client, job, out).await?;
+        conclude(&job, out)?;
+        let has_parity = committed(&job)?.protection == Protect::Parity;
+        if let Some(why) = job.protection.filter(|_| has_parity || !request.protect.is_auto()) {
+            out.say(format_args!("It has {why}."));
+        }
+        Ok(())
     }
 
     pub async fn finish(&self, client: &Client, job: Job, out: Output) -> Result<()> {

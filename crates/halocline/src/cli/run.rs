@@ -118,7 +118,7 @@ impl Target {
             ttl,
             overwrite,
         };
-        running.finish(client, client.submit(&request, running.first_wait()).await?, out).await
+        running.submit(client, &request, out).await
     }
 }
 

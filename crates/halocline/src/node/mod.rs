@@ -186,6 +186,7 @@ impl Options {
                 .unwrap_or(default.trust_checks_within),
             striping: match settings.striping.as_deref() {
                 Some("always") => Striping::Always,
+                Some("when-faster") => Striping::WhenFaster,
                 Some(_) => Striping::Never,
                 None => default.striping,
             },

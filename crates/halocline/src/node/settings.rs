@@ -31,8 +31,8 @@ pub struct Settings {
     /// Nodes that must be present before a new cluster starts
     #[arg(long, hide = true, value_parser = clap::value_parser!(u32).range(1..=5))]
     pub founders: Option<u32>,
-    /// Which outputs get parity in place of copies. It is unfinished, and only for tests
-    #[arg(long, hide = true, value_parser = ["never", "always"])]
+    /// Which outputs get parity unasked. It is only for tests
+    #[arg(long, hide = true, value_parser = ["never", "when-faster", "always"])]
     pub striping: Option<String>,
     /// When a brick's voters share the reading of it, for benchmarks and fault tests
     #[arg(long, hide = true, value_parser = ["never", "when-useful", "always"])]

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt, str::FromStr};
 
-use halocline_core::{Attrs, DType, Error, Field, Keys, Region, Schema, Step, error};
+use halocline_core::{Attrs, DType, Error, Field, Keys, Protect, Region, Schema, Step, error};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -88,6 +88,13 @@ pub struct ArrayInfo {
     pub bytes: u64,
     /// The size of one copy on disk.
     pub stored_bytes: u64,
+    /// `parity` if any of it has that, and otherwise `copies`.
+    #[serde(default = "copies")]
+    #[schema(value_type = String)]
+    pub protection: Protect,
+    /// What its copies and parity take on all disks, without rims. Left out of lists and jobs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub disk_bytes: Option<u64>,
     /// About what its rims add to all its copies, once it has them. Left out of lists and jobs.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rim_bytes: Option<u64>,
@@ -111,6 +118,10 @@ pub struct ArrayInfo {
     #[serde(default, skip_serializing_if = "Keys::is_empty")]
     #[schema(value_type = Object, example = json!({"obs": {"labels": ["time", "station"], "given": true}}))]
     pub keys: Keys,
+}
+
+fn copies() -> Protect {
+    Protect::Copies
 }
 
 /// Where a version's cells come from.

@@ -44,7 +44,7 @@ impl<'a> Sizes<'a> {
             let name = self.state.names.get(&stored.version.name);
             let entries = stored.numbers.iter().filter_map(|number| name?.readable.get(number));
             let charge: u64 = entries.map(|entry| entry.charge).sum();
-            let whole = stored.version.stored_bytes.max(1);
+            let whole = stored.version.charge().max(1);
             charged += u128::from(shard.bytes) * u128::from(charge.min(whole)) / u128::from(whole);
             let most = largest.entry(id.index).or_default();
             *most = shard.bytes.max(*most);

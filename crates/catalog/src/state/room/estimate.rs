@@ -3,7 +3,7 @@
 //! Every voter works this out as it applies the log, so it is done in integers. A CPU that rounds
 //! wrongly would otherwise admit other jobs than the rest.
 
-use halocline_core::{Op, Stage};
+use halocline_core::{Op, Protect, Stage};
 
 use crate::{Input, Submission, Version, state::State};
 
@@ -16,6 +16,8 @@ struct Ratio {
 
 /// The share of their size that cells from outside are expected to take.
 const USUAL_RATIO: Ratio = Ratio { part: 1, whole: 2 };
+/// The share of three copies that an output takes in stripes.
+const WITH_PARITY: Ratio = Ratio { part: 1, whole: 2 };
 
 impl Ratio {
     fn new(part: u64, whole: u64) -> Self {
@@ -73,7 +75,11 @@ impl State {
         let least = |(bytes, ratios): (u64, Vec<Ratio>)| {
             ratios.into_iter().map(|ratio| ratio.times(bytes)).fold(bytes, u64::min)
         };
-        made.rest().times(stages.map(least).fold(0, u64::saturating_add))
+        let mut sizes = Vec::from_iter(stages.map(least));
+        if let (Protect::Parity, Some(output)) = (job.protect, sizes.last_mut()) {
+            *output = WITH_PARITY.times(*output);
+        }
+        made.rest().times(sizes.into_iter().fold(0, u64::saturating_add))
     }
 }
 

@@ -1,10 +1,17 @@
 //! Choosing between copies and parity for a job's output.
 
-use halocline_catalog::Submission;
-use halocline_core::{Protect, Result, Stripe, error};
+mod rule;
+mod survey;
 
-use super::stripes::LEAST_NODES;
-use crate::local::{LocalNode, Striping};
+use halocline_catalog::{Overwrite, Submission};
+use halocline_core::{Protect, Result, Stage, Stripe, ensure, error};
+
+use self::rule::Demand;
+use super::{arrays::Arrays, stripes::LEAST_NODES};
+use crate::{
+    local::{LocalNode, Striping},
+    wire::Spec,
+};
 
 /// What an output is to get, and why.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -14,13 +21,35 @@ pub enum Choice {
 }
 
 impl Choice {
-    pub fn of(local: &LocalNode, job: &Submission) -> Self {
+    /// `spec` is that of the job's last stage.
+    pub async fn of(local: &LocalNode, job: &Submission, spec: &Spec, arrays: &Arrays) -> Self {
         match (job.protect, obstacle(local, job), local.settings.striping) {
             (Protect::Copies, ..) => Self::Copies("the job asked for them".into()),
             (_, Some(why), _) => Self::Copies(why),
             (Protect::Parity, ..) => Self::Parity("the job asked for it".into()),
             (.., Striping::Never) => Self::Copies("the job did not ask for parity".into()),
             (.., Striping::Always) => Self::Parity("the node gives it to every output".into()),
+            (.., Striping::WhenFaster) => Self::faster(local, job, spec, arrays).await,
+        }
+    }
+
+    async fn faster(local: &LocalNode, job: &Submission, spec: &Spec, arrays: &Arrays) -> Self {
+        let demand = Demand::of(spec, arrays);
+        if let Some(why) = demand.reason_for_copies() {
+            return Self::Copies(why.into());
+        }
+        // A change of form would write again what a rerun could share.
+        if job.reuse
+            && job.input.reads_edited_version()
+            && let Ok(previous) = local.catalog.open(&job.output, None).await
+            && previous.layout == job.layout
+        {
+            let why = "a rerun keeps the protection of the version that it replaces".into();
+            return if previous.striped_bytes > 0 { Self::Parity(why) } else { Self::Copies(why) };
+        }
+        match survey::rates(local, spec.placement.nodes(), demand.source).await {
+            Some(rates) => demand.choose(rates),
+            None => Self::Copies("the disks and links could not be measured".into()),
         }
     }
 
@@ -39,8 +68,18 @@ impl Choice {
     }
 }
 
-/// Refuses a job that asks for parity and cannot have it.
+/// Refuses a job that asks for parity and cannot have it, or that would only convert an archive.
 pub fn check(local: &LocalNode, job: &Submission) -> Result<()> {
+    let only_reads = |stage: &Stage| stage.formula().is_some_and(|it| it.operators.len() == 1);
+    let only_converts = !job.protect.is_auto()
+        && job.overwrite == Some(Overwrite::Never)
+        && job.program.stages.iter().all(only_reads);
+    ensure!(
+        !only_converts || job.may_be_striped(),
+        Invalid,
+        "{:?} is an archive, which always has copies",
+        job.output
+    );
     match (job.protect == Protect::Parity).then(|| obstacle(local, job)).flatten() {
         Some(why) => Err(error!(Invalid, "{:?} cannot have parity, because {why}", job.output)),
         None => Ok(()),
