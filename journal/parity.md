@@ -52,8 +52,7 @@ What stands between this and the targets, from each node's disk and link sampled
    A rebuild sees that and leaves the tile out, so that tile's row survives one loss fewer, and a lost parity can never be folded again. A leftover copy that another encoder wrote does the same.
    Record the hash of each stored tile with the holder's brick, and check it in the scrub, in `verify` and after each move.
 2. **An independent decoder** in the simulator. `copies.rs` now only counts places. Then thousands of seeds, the history check, a recovery with stripes, and forced stripes in a share of all tests.
-3. **Keepers reuse nothing.** A row's cache key is ready for it, and its index has all that a vote needs. A holder that links a brick also reads it once more, for its imprint.
-   A job that cannot finish does not dissolve first, and a resubmission gets the same stripes only while the same nodes are up.
+3. **Reuse** is built, and [a night costs the last rows](precedents.md).
 4. **Who gets it:** `--protect`, `halocline protect`, the rule by links and disks, and the protection and bytes on disk in `info`. A job still reserves room for three copies.
 5. **Groups are not stored.** They follow from the live nodes, and repair and growth ignore them, so the sets of three nodes whose loss is fatal will accumulate.
    A stripe that commits after several drains were accepted can also leave one of them with nowhere to go.

@@ -19,13 +19,13 @@ Keeping a placement can be wrong. A job that filled its disks would fill the sam
 `generate` that reused none of its 10 chunks when it was resubmitted just after two nodes had died. Now the same list remembers the job, and its version
 says where the cells are, so it follows repairs and moves and stores no placement. When the list is full, these go first.
 
-## Open: the source moves between the tries
+## The source moves between the tries
 
 One `black-out` fault run, on an overloaded machine at f3f931d, broke the rule `no-reuse`. With four of seven nodes down, a job finished seven of its eight bricks on the other three, and failed.
 By the resubmit, four of those shards had their source wholly on nodes that had been down, probably because their temporary replica sets had been merged into the intended ones.
 The finished bricks were still on the disks, but only a shard's replicas look for kept work. Three bricks were linked, and none made up a whole chunk, so `chunks_reused` was 0. The cells were right.
 
-Neither the test nor the engine has been changed. A mend would record who holds each finished shard when a job fails. A resubmit would make those nodes the shard's voters, and the present replicas its heirs.
+The test has not been changed. A job that fails now records who holds each finished shard, and [a resubmit makes those nodes its voters](precedents.md).
 Asking them only for a further vote would raise the count without saving any work.
 
 ## A rule that asked for too much

@@ -22,8 +22,8 @@ use tokio::{
 
 use crate::{
     Attempts, Config, DesiredState, Directives, Holdings, Inquiry, Job, LabelsRef, Listing,
-    Located, Member, Outcome, Racks, ReplicaSetId, Sites, Stats, Status, Submission, USUAL_PACE,
-    User, Verdict, Version,
+    Located, Member, Outcome, Precedent, Racks, ReplicaSetId, Sites, Stats, Status, Submission,
+    USUAL_PACE, User, Verdict, Version,
     node::LocalNode,
     state::{Step, Write, change},
     timeouts,
@@ -256,6 +256,16 @@ impl Catalog {
     /// Records how a job's budget stands, if `fence` is still its fence.
     pub async fn record_attempts(&self, job: JobId, fence: u64, attempts: Attempts) -> Result<()> {
         self.write(change::RecordAttempts { job, fence, attempts }).await
+    }
+
+    /// Where the work of a job is that another has as its [`precedent`](Job::precedent).
+    pub async fn precedent(&self, job: JobId) -> Result<Precedent> {
+        self.read(read::Precedent { job }).await
+    }
+
+    /// Records where a job's work is, in case it does not commit, if `fence` is still its fence.
+    pub async fn set_precedent(&self, job: JobId, fence: u64, precedent: Precedent) -> Result<()> {
+        self.write(change::SetPrecedent { job, fence, precedent }).await
     }
 
     /// Commits or fails a job, if `fence` is still its fence.

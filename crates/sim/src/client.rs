@@ -39,6 +39,8 @@ pub struct Client<'a> {
     always_reuses: Cell<bool>,
     /// The node that gets every request, if they are not to go to random ones.
     pub entry: Cell<Option<usize>>,
+    /// The protection that its jobs ask for.
+    pub protect: Cell<Protect>,
     /// What its random plans come from.
     pub(crate) draw: draw::Drawer,
 }
@@ -53,6 +55,7 @@ impl<'a> Client<'a> {
             draw: draw::plan,
             always_reuses: Cell::new(false),
             entry: Cell::new(None),
+            protect: Cell::new(Protect::Auto),
         }
     }
 
@@ -107,7 +110,7 @@ impl<'a> Client<'a> {
         let request = Request {
             body: None,
             trust_checks_within: None,
-            protect: Protect::Auto,
+            protect: self.protect.get(),
             request_id: id.clone(),
             user: USER.into(),
             is_admin: false,

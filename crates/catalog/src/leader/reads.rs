@@ -46,6 +46,7 @@ impl Service {
             Query::Job(it) => reply(it, |it| state.job(it.id).cloned()),
             Query::Jobs(it) => reply(it, |it| Ok(it.filter.apply(state.jobs()))),
             Query::Submitter(it) => reply(it, |it| Ok(state.job(it.job)?.submission.user.clone())),
+            Query::Precedent(it) => reply(it, |it| Ok(state.precedent(it.job))),
 
             Query::Roster(it) => reply(it, |it| Ok(self.roster(state, it.since))),
             Query::Sites(it) => reply(it, |it| Ok(self.sites(state, it))),

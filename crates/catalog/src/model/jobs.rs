@@ -120,6 +120,10 @@ pub struct Submission {
     /// What its output was, if that comes from a backup.
     #[serde(default)]
     pub revival: Option<Box<crate::Revival>>,
+    /// The same for jobs that may be each other's [`Precedent`](crate::Precedent). Its coordinator
+    /// works it out, so that no voter's state depends on how its release hashes an operator.
+    #[serde(default)]
+    pub precedent_key: Option<Digest>,
 }
 
 /// Which [archives](Version::is_archive) a job has its user's leave to replace.
@@ -227,6 +231,9 @@ pub struct Job {
     /// How much of its budget it has spent without making progress.
     #[serde(default)]
     pub attempts: Attempts,
+    /// The earlier job whose [`Precedent`](crate::Precedent) it is to follow.
+    #[serde(default)]
+    pub precedent: Option<JobId>,
     /// Whether it is running, or how it ended.
     pub state: JobState,
     /// What it cost. Filled in when it ends.

@@ -59,7 +59,7 @@ impl Write for Rescue {
 }
 
 impl State {
-    fn runs_under(&self, job: JobId, fence: u64) -> bool {
+    pub(super) fn runs_under(&self, job: JobId, fence: u64) -> bool {
         self.running.contains_key(&job) && self.jobs[&job].fence == fence
     }
 }

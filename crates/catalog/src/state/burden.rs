@@ -48,6 +48,7 @@ impl State {
                 Ok(Some(_)) => Burden::Optional,
                 outcome => Burden::Answered(outcome.map(|_| Applied::Done)),
             },
+            Change::SetPrecedent(_) => Burden::Optional,
             Change::Act(act) => self.burden_of_act(act),
             Change::Access(access) if self.access.revokes(access) => Burden::Needed,
             Change::Access(AccessChange::Share(_)) => Burden::Reading,

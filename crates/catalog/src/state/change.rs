@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use super::{AccessChange, Applied, Retention, State, Step, jobs::Holder};
 pub(crate) use super::{
     attempts::{RecordAttempts, Rescue},
+    precedents::SetPrecedent,
     reservations::Reserve,
     room::CountPart,
 };
@@ -86,6 +87,7 @@ changes! {
     Seal(Seal),
     Resume(Resume),
     Backup(super::pins::BackupChange),
+    SetPrecedent(SetPrecedent),
 }
 
 /// Records that a node has started. The reply is the node's new incarnation.

@@ -174,6 +174,7 @@ impl State {
         let stored = Stored { version: version.clone(), shards, stripes, numbers: BTreeSet::new() };
         let replaced = self.versions.insert(cells, Arc::new(stored));
         assert!(replaced.is_none(), "job {id} committed twice");
+        self.note_precedent(cells);
         match &job.submission.revival {
             Some(revival) => self.revive(&version, entry, revival),
             None => self.publish(&version, entry, expires_ms),

@@ -142,6 +142,7 @@ impl State {
         self.running.insert(id, Running { since_ms, holder, reservation, parts });
         let job = Arc::new(Job {
             id,
+            precedent: self.precedent_for(&submission),
             submission,
             submitted_ms: wall_ms,
             ended_ms: None,

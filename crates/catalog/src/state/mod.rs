@@ -33,6 +33,7 @@ mod owners;
 pub(crate) mod pins;
 mod places;
 mod plan;
+mod precedents;
 mod racks;
 mod recent;
 mod recovery;
@@ -140,6 +141,7 @@ pub(crate) struct State {
     ended: ended::Ended,
     reusable: BTreeMap<JobId, jobs::Work>,
     tries: tries::Tries,
+    precedents: precedents::Precedents,
     trail: trail::Trail,
 }
 

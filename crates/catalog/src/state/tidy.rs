@@ -100,5 +100,6 @@ impl State {
             }
         }
         self.forget_spent_tries();
+        self.forget_spent_precedents();
     }
 }

@@ -35,6 +35,7 @@ pub fn creation(request_id: &str, output: &str) -> Submission {
         overwrite: Some(Overwrite::Always),
         replacing: None,
         revival: None,
+        precedent_key: None,
         body: None,
         trust_checks_within: None,
         protect: Protect::Auto,

@@ -87,6 +87,8 @@ reads! {
     Jobs { filter: JobFilter } -> crate::JobListing, Linearizable;
     /// The name of the user who submitted a job.
     Submitter { job: JobId } -> String, Immutable;
+    /// Where a job's work is.
+    Precedent { job: JobId } -> crate::Precedent, Linearizable;
 
     /// How the list of members has changed since it had this stamp.
     Roster { since: u64 } -> super::Roster, Linearizable;

@@ -3,9 +3,10 @@
 use std::{collections::BTreeMap, ops::ControlFlow};
 
 use halocline_catalog::{
-    Catalog, Dispute, FinishedShard, Job, JobState, Located, Outcome, Setback, Stats, Verdict,
+    Catalog, Dispute, FinishedShard, Job, JobState, Located, Outcome, Precedent, Setback, Stats,
+    Verdict,
 };
-use halocline_core::{BrickId, Counter, Digest, Error, ErrorKind, StageId, Stripe, error};
+use halocline_core::{BrickId, Counter, Digest, Error, ErrorKind, Result, StageId, Stripe, error};
 use halocline_platform::{Account, Priority, Share};
 use halocline_store::Manifest;
 use tokio::time::{Instant, sleep};
@@ -16,6 +17,7 @@ use super::{
     budget::Budget,
     costs::{Costs, chunks_of},
     observers::Observers,
+    precedent::{self, Earlier},
     protection::Choice,
     roll::Roll,
     shards,
@@ -77,6 +79,8 @@ pub struct JobDriver {
     stripes: Option<Vec<Stripe>>,
     /// The output's protection, which is chosen when its stage is first tried.
     choice: Option<Choice>,
+    /// Where earlier work is. The job adds its own, for any later job to find.
+    precedent: Precedent,
 }
 
 impl JobDriver {
@@ -97,6 +101,7 @@ impl JobDriver {
             failure: None,
             stripes: None,
             choice: None,
+            precedent: Precedent::default(),
         }
     }
 
@@ -144,6 +149,9 @@ impl JobDriver {
         match Arrays::of_sources(self.catalog(), &self.job.submission, first_source).await {
             Ok(arrays) => self.arrays = arrays,
             Err(error) => return self.fail(error, None).await,
+        }
+        if let Some(job) = self.job.precedent {
+            self.precedent = insist(|| self.catalog().precedent(job)).await.unwrap_or_default();
         }
         self.costs.located = Instant::now();
         let mut index = 0;
@@ -200,9 +208,17 @@ impl JobDriver {
                 Choice::of(&self.local, &self.job.submission, &setup.spec, &self.arrays).await,
             );
         }
+        let stage = (&self.job.submission, run.stage.index);
+        let earlier = Earlier::of(&self.local, &self.precedent, stage, &setup.spec);
+        earlier.iter().for_each(|it| it.recall_voters(&mut setup, &self.arrays));
         if run.stage.index == self.last_stage() && self.wants_stripes() {
-            setup.spec.stripes = stripes::of_stage(&self.local, &setup, &self.arrays);
+            setup.spec.stripes =
+                stripes::of_stage(&self.local, &setup, &self.arrays, earlier.as_ref());
             self.stripes = Some(setup.spec.stripes.iter().map(|it| it.stripe.clone()).collect());
+            precedent::enlist_holders(&self.local, &mut setup, &self.arrays);
+            // A job that is cancelled has no chance to say so later.
+            precedent::note_stripes(&mut self.precedent, run.stage.index, &setup.spec);
+            tokio::spawn(self.set_precedent(self.precedent.clone()));
         }
         let (copies, uploaded) = (self.catalog().copies(), self.initial.uploaded.as_ref());
         let plans = shards::plan(&setup, &self.arrays, copies, uploaded);
@@ -378,10 +394,23 @@ impl JobDriver {
             None => vec![job.program.output.chunks_of(&job.program.output.region)],
         };
         let stats = self.costs.of_failure(job, &unfinished);
+        let mut precedent = self.precedent.clone();
+        if job.precedent_key.is_some()
+            && precedent::note_work(&mut precedent, job, &self.costs.reports)
+        {
+            drop(insist(|| self.set_precedent(precedent.clone())).await);
+        }
         match self.finish(Outcome::Fail { error, unfinished }, stats).await {
             Verdict::Ended(job) => Ending::Ended(job),
             Verdict::Stale(_) | Verdict::Fenced => Ending::TakenOver,
         }
+    }
+
+    /// Tells the catalog where the job's work is.
+    fn set_precedent(&self, precedent: Precedent) -> impl Future<Output = Result<()>> + use<> {
+        let Job { id, fence, .. } = self.job;
+        let (catalog, source) = (self.catalog().clone(), self.job.submission.placed_with());
+        async move { catalog.set_precedent(id, fence, Precedent { source, ..precedent }).await }
     }
 
     /// Only the catalog can say whether a job has ended, so this asks until it answers.

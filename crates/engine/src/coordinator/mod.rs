@@ -4,7 +4,7 @@
 //! |---|---|
 //! | Choose nodes for new cells, and record the job in the catalog | [`submit`], [`edit`], [`place`] |
 //! | Wait for its turn, run its stages, and commit | [`turns`], [`job`] |
-//! | Say where a stage's inputs are, and who computes each shard | [`arrays`], [`shards`] |
+//! | Say where a stage's inputs are, and who computes each shard | [`arrays`], [`precedent`], [`shards`] |
 //! | Send each worker its assignment, and hear its reports | [`stage`], [`fan_out`] |
 //! | Compare the workers' results, and replace those that fail | [`tally`] |
 //! | Judge each worker, and count the job's attempts | [`roll`], [`budget`] |
@@ -25,6 +25,7 @@ mod job;
 mod observers;
 mod pace;
 mod place;
+mod precedent;
 mod protection;
 mod revive;
 mod ring;

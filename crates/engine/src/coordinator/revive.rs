@@ -35,6 +35,7 @@ impl Coordinator {
             ttl: None,
             overwrite: Some(Overwrite::Never),
             replacing: None,
+            precedent_key: None,
             protect: halocline_core::Protect::Copies,
             body: None,
             trust_checks_within: None,

@@ -54,7 +54,8 @@ pub fn plan(
             voters: replicas.members().iter().filter(is_voter).cloned().collect(),
             task,
             loan: arrays.loan(spec, index),
-            heirs: heirs.replicas(index),
+            // An inherited stripe stays on its nodes, wherever its source is going.
+            heirs: if stripe.is_some() { Vec::new() } else { heirs.replicas(index) },
             stripe,
         }
     };

@@ -3,7 +3,7 @@
 //! A holder reads and writes its shards, and sends their source twice. A keeper receives all the
 //! source of its stripe. A job waits for its busiest disk or link, so both are evened out in bytes.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use halocline_catalog::{Member, Racks};
 use halocline_core::{NodeId, Stripe};
@@ -11,6 +11,7 @@ use halocline_core::{NodeId, Stripe};
 use super::{
     arrays::{Arrays, StageSetup},
     holders,
+    precedent::Earlier,
     roll::member,
 };
 use crate::{local::LocalNode, timeouts, wire::StripePlan};
@@ -70,6 +71,7 @@ pub fn of_stage(
     local: &LocalNode,
     StageSetup { spec, heirs, .. }: &StageSetup,
     arrays: &Arrays,
+    earlier: Option<&Earlier>,
 ) -> Vec<StripePlan> {
     let (members, copies) = (local.catalog.members(), local.catalog.copies());
     let fit = spec.placement.nodes().iter().filter(|peer| {
@@ -92,12 +94,22 @@ pub fn of_stage(
     let shards = shards.filter(|&index| heirs.replicas(index).is_empty()).map(candidate);
     let racks = Racks::for_members(&members, copies as usize).for_stripes();
     let lanes = local.workers().cores().div_ceil(CORES_A_LANE);
-    let stripes = plan(shards.collect(), &nodes, &racks, spec.layout.shard_count());
-    let finish = |(stripe, nodes): (Stripe, _)| {
+    let (mut shards, mut stripes) = (Vec::from_iter(shards), Vec::new());
+    if let Some(earlier) = earlier {
+        stripes = earlier.stripes(spec, &nodes, &racks);
+        let taken = BTreeSet::from_iter(stripes.iter().flat_map(|(stripe, _)| &stripe.members));
+        shards.retain(|shard| !taken.contains(&shard.index));
+        for shard in &mut shards {
+            shard.nodes.retain(|node| nodes.contains(node));
+            earlier.narrow(shard.index, &mut shard.nodes);
+        }
+    }
+    stripes.extend(plan(shards, &nodes, &racks, spec.layout.shard_count()));
+    let finish = |(number, (stripe, nodes)): (u32, (Stripe, _))| {
         let source_bytes = stripe.members.iter().map(|&it| arrays.bytes_read(spec, it)).collect();
-        StripePlan { stripe, nodes, source_bytes, lanes }
+        StripePlan { stripe: Stripe { number, ..stripe }, nodes, source_bytes, lanes }
     };
-    stripes.into_iter().map(finish).collect()
+    (0..).zip(stripes).map(finish).collect()
 }
 
 /// Each stripe, with the node at each of its places. A shard that fits in none is left out.
@@ -214,8 +226,6 @@ fn add_keeper(
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use halocline_core::Digest;
 
     use super::*;

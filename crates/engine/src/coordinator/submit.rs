@@ -133,7 +133,7 @@ impl Coordinator {
             }
             Work::Edit(edit) => self.plan_edit(&user, *edit, reuse).await?,
         };
-        let submission = Submission {
+        let mut submission = Submission {
             request_id,
             user,
             is_admin,
@@ -148,11 +148,16 @@ impl Coordinator {
             overwrite: Some(overwrite),
             replacing: None,
             revival: None,
+            precedent_key: None,
             trust_checks_within,
             protect,
             body,
         };
         protection::check(&self.local, &submission)?;
+        if let Input::Versions(_) = submission.input {
+            let lineage = submission.lineage(submission.program.stages.len() as u32 - 1);
+            submission.precedent_key = Some(Digest::of_value(&(lineage, &submission.layout)));
+        }
         let (job, located) = match submission.input.sources().first() {
             Some(first) => {
                 let shards = shards_read(&submission, 0);

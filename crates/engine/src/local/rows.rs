@@ -63,8 +63,7 @@ impl LocalNode {
             self.write_holding(memory, shard, key, form, Box::new(row.clone()), account).await
         };
         let ((entry, size, _), fed) = try_join(writing, feed(row.clone())).await?;
-        let attestation = row.0.folder.lock().attestation().expect("the row has been written");
-        Ok((WrittenRow { entry, bytes: size.stored, attestation }, fed))
+        Ok((WrittenRow { entry, bytes: size.stored, attestation: row.attestation() }, fed))
     }
 
     /// Finds the imprint of a stored brick.
@@ -102,6 +101,10 @@ impl Row {
     fn poll<T>(&self, context: &mut Context, look: impl Fn(&Folder) -> Option<T>) -> Poll<T> {
         self.0.writer.register(context.waker());
         look(&self.0.folder.lock()).map_or(Poll::Pending, Poll::Ready)
+    }
+
+    fn attestation(&self) -> Attestation {
+        self.0.folder.lock().attestation().expect("all its sums have been written")
     }
 
     fn change<T>(&self, change: impl FnOnce(&mut Folder) -> T) -> T {
@@ -143,6 +146,10 @@ impl Producer for Row {
 
     fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<()>> {
         self.poll(context, |folder| folder.is_ready().then_some(Ok(())))
+    }
+
+    fn total_hashes(&self) -> Vec<Digest> {
+        self.attestation().to_hashes()
     }
 }
 

@@ -163,6 +163,13 @@ impl Places {
     }
 }
 
+impl Source {
+    /// The index of one of a parity shard's rows.
+    pub async fn row_index(&self, row: halocline_store::Entry) -> Result<RowIndex> {
+        Ok(read_index(self, &Manifest([(row.key.brick, row)].into()), row.key.brick).await?.index)
+    }
+}
+
 /// Reads a row's index from its first slots.
 async fn read_index(parity: &Source, rows: &Manifest, row: BrickId) -> Result<RowHead> {
     let entry = rows.entry(row)?;

@@ -2,25 +2,29 @@
 //!
 //! Rows are opened in one order, and each member goes through them at its own pace. Its holder and
 //! the other keeper take its bricks in that order too, so the three can share one reading.
+//!
+//! A row is reused whole or not at all. Its index has all that a vote on its members needs.
 
 use std::collections::BTreeMap;
 
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
 use halocline_core::{BrickId, Digest, Result, ShardId, error};
 use halocline_store::{
-    Manifest,
+    Key, Manifest, Size,
     parity::{Attestation, Folder, Imprint, Parity},
 };
 use tokio::sync::Semaphore;
 
 use super::{
-    context::{Context, Made},
-    makers::Maker,
+    context::{Context, Made, Origin},
+    makers::{FormulaMaker, Maker},
+    reuse::Reuse,
 };
 use crate::{
     Phase,
     local::{Row, WrittenRow},
-    wire::{Folded, Outline, StripePlan},
+    source::Source,
+    wire::{Folded, Outline, StripePlan, Vote},
 };
 
 /// The rows that may be open besides those that the slowest member is working on.
@@ -29,9 +33,15 @@ const ROWS_AHEAD: usize = 2;
 /// A row's number, and its brick at each data place.
 type RowPlan = (BrickId, Vec<Option<BrickId>>);
 
+/// A row, and its bricks with their places.
+type MadeRow = (WrittenRow, Vec<(usize, Made)>);
+
 struct Keeper<'a> {
     context: &'a Context,
-    maker: &'a Maker,
+    maker: &'a FormulaMaker,
+    reuse: &'a Reuse,
+    /// Held while a row's key is found, so that those which cannot be linked are still opened in order.
+    identifying: Semaphore,
     parity: Parity,
     shard: ShardId,
     /// By data place. See [`StripePlan::bricks_at_once`].
@@ -44,6 +54,7 @@ struct Findings {
     manifest: Manifest,
     balance: u128,
     imprint: Imprint,
+    rests_on_kept_work: bool,
 }
 
 /// Makes and seals this node's parity of a stripe, whose members have these bricks, in order. It
@@ -53,14 +64,16 @@ pub async fn keep(
     maker: &Maker,
     plan @ StripePlan { stripe, nodes, lanes, .. }: &StripePlan,
     bricks: Vec<Vec<BrickId>>,
-) -> Result<Vec<(Outline, Folded)>> {
+) -> Result<Vec<(Vote<Outline>, Folded)>> {
     let Context { local, id, resources, .. } = context;
     let which = nodes[bricks.len()..].iter().position(|&node| node == local.me().id);
     let which = which.ok_or_else(|| error!(Unavailable, "this node does not keep that stripe"))?;
     let shard = id.stage.shard(stripe.parities()[which]);
     let keeper = Keeper {
         context,
-        maker,
+        maker: maker.for_rows()?,
+        reuse: maker.reuse(),
+        identifying: Semaphore::new(*lanes),
         parity: Parity::BOTH[which],
         shard,
         lanes: bricks.iter().map(|_| Semaphore::new(plan.bricks_at_once())).collect(),
@@ -73,19 +86,21 @@ pub async fn keep(
         rows.0.insert(row.entry.key.brick, row.entry);
         stored_bytes += row.bytes;
         attestation.add(row.attestation);
-        for (place, Made { entry, balance, imprint, .. }) in bricks {
+        for (place, Made { entry, origin, balance, imprint, .. }) in bricks {
             let member = &mut members[place];
             member.manifest.0.insert(entry.key.brick, entry);
             member.balance = member.balance.wrapping_add(balance);
             member.imprint.add(imprint);
+            member.rests_on_kept_work |= origin != Origin::New;
         }
     }
     local.store.seal(shard, &rows, resources.output_account()).await?;
     let (stripe, parity) = (Digest::of_value(stripe), rows.hash());
-    let report = |Findings { manifest, balance, imprint }| {
+    let report = |Findings { manifest, balance, imprint, rests_on_kept_work }| {
         let folded =
             Folded { stripe, shard: shard.index, parity, stored_bytes, attestation, imprint };
-        (Outline { manifest: manifest.hash(), balance }, folded)
+        let value = Outline { manifest: manifest.hash(), balance };
+        (Vote { value, rests_on_kept_work: rests_on_kept_work || context.has_resumed() }, folded)
     };
     Ok(members.into_iter().map(report).collect())
 }
@@ -106,8 +121,49 @@ fn rows_in_order(row_of: impl Fn(BrickId) -> BrickId, members: &[Vec<BrickId>]) 
 }
 
 impl Keeper<'_> {
-    /// Writes a row, and gives its bricks with their places.
-    async fn make(&self, (number, bricks): RowPlan) -> Result<(WrittenRow, Vec<(usize, Made)>)> {
+    async fn make(&self, row: RowPlan) -> Result<MadeRow> {
+        match self.link(&row).await? {
+            Some(linked) => Ok(linked),
+            None => self.write(row).await,
+        }
+    }
+
+    /// Links an earlier row whose members all have the keys that they would get now.
+    async fn link(&self, (number, bricks): &RowPlan) -> Result<Option<MadeRow>> {
+        let Context { local, plan, resources, progress, .. } = self.context;
+        let turn = self.identifying.acquire().await;
+        let in_lineage = |brick| plan.brick_key(brick, Digest::default());
+        let mut keys =
+            Vec::from_iter(bricks.iter().map(|it| it.map_or(Key::default(), in_lineage)));
+        if self.reuse.latest_in(self.parity.key(*number, &keys).lineage_key).is_none() {
+            return Ok(None);
+        }
+        let identify =
+            |at: usize| Some(self.maker.identify(bricks[at]?).map_ok(move |it| (at, it)));
+        let members = try_join_all(Vec::from_iter((0..bricks.len()).filter_map(identify))).await?;
+        drop(turn);
+        members.iter().for_each(|(place, (key, _))| keys[*place] = *key);
+        let linking = self.reuse.link_row(self.shard, self.parity.key(*number, &keys));
+        let Some(row) = linking.await else { return Ok(None) };
+        let own = Source::new(local, self.shard, &[], resources.output_account()).held(true);
+        let index = own.row_index(row.entry).await?;
+        let mut made = Vec::new();
+        for (place, (key, term)) in members {
+            let member =
+                index.members.get(place).and_then(Option::as_ref).filter(|it| it.key == key);
+            let member =
+                member.ok_or_else(|| error!(Unavailable, "a kept row has other bricks"))?;
+            let (balance, imprint) =
+                (term.complete(&member.contents.total_hashes), member.imprint());
+            let linked = Made::new(member.entry(), Size::linked(0), Origin::Linked);
+            made.push((place, Made { balance, imprint, ..linked }));
+            progress.note_finished(key.brick, Phase::Done);
+            progress.note_folded();
+        }
+        Ok(Some((row, made)))
+    }
+
+    async fn write(&self, (number, bricks): RowPlan) -> Result<MadeRow> {
         let Context { local, plan, resources, progress, .. } = self.context;
         let tiling = |brick| plan.layout().tiling(&plan.cells_of(brick));
         let tilings = Vec::from_iter(bricks.iter().map(|brick| brick.map(tiling)));

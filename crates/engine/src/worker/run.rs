@@ -141,9 +141,8 @@ impl Run {
         }
         match panics::contain(self.keep_stripe(&indices)).await.flatten() {
             Ok(found) => {
-                for (index, (value, folded)) in indices.into_iter().zip(found) {
-                    let rests_on_kept_work = self.context.has_resumed();
-                    progress.note_vote(index, Vote { value, rests_on_kept_work });
+                for (index, (vote, folded)) in indices.into_iter().zip(found) {
+                    progress.note_vote(index, vote);
                     progress.end_task(index, TaskState::Folded(folded));
                 }
             }
@@ -154,7 +153,7 @@ impl Run {
         }
     }
 
-    async fn keep_stripe(&self, members: &[u32]) -> Result<Vec<(Outline, Folded)>> {
+    async fn keep_stripe(&self, members: &[u32]) -> Result<Vec<(Vote<Outline>, Folded)>> {
         let plan = self.context.stripes.of(members[0]).filter(|it| it.stripe.members == members);
         let plan = plan.ok_or_else(|| error!(Unavailable, "a stripe has given way to copies"))?;
         let wanted = members.to_vec();

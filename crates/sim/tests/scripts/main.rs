@@ -13,6 +13,7 @@ mod miscalculation;
 mod moves;
 mod panics;
 mod patience;
+mod precedents;
 mod queues;
 mod quorum;
 mod readings;

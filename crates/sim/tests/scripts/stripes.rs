@@ -16,13 +16,13 @@ use serde_json::json;
 
 use crate::{chain, committed, cumsum, derive, miscalculation::spoil_once, on_reached, play};
 
-fn striping() -> Cluster {
+pub fn striping() -> Cluster {
     let mut setup = Setup::new(0);
     (setup.settings.striping, setup.settings.compress) = (Striping::Always, false);
     Cluster::new(setup)
 }
 
-async fn locate(cluster: &Cluster, version: &Version) -> Located {
+pub async fn locate(cluster: &Cluster, version: &Version) -> Located {
     let node = cluster.machines.iter().position(|machine| !machine.is_down()).unwrap();
     let cells = version.cells;
     let ask = || cluster.ask(node, async move |engine| engine.catalog().locate(cells, None).await);
@@ -38,7 +38,7 @@ async fn striped(client: &Client<'_>, source: &Version) -> (Version, Job, Vec<us
     (output, job, stripes[0].shards().map(node).collect())
 }
 
-fn boot_all(cluster: &Cluster) {
+pub fn boot_all(cluster: &Cluster) {
     let down = (0..cluster.machines.len()).filter(|&node| cluster.machines[node].is_down());
     down.for_each(|node| cluster.boot(node));
 }

@@ -24,6 +24,16 @@ use crate::{Contents, Key, Packer, record::v1::row};
 pub struct Attestation(u128);
 
 impl Attestation {
+    /// What a row records of it, as its only total's hash.
+    pub fn to_hashes(self) -> Vec<Digest> {
+        vec![Digest(self.0.to_le_bytes())]
+    }
+
+    /// The one that a row records.
+    pub fn from_hashes(hashes: &[Digest]) -> Option<Self> {
+        hashes.first().map(|hash| Self(u128::from_le_bytes(hash.0)))
+    }
+
     /// Takes in more rows.
     pub fn add(&mut self, other: Self) {
         self.0 = self.0.wrapping_add(other.0);

@@ -56,6 +56,13 @@ impl Member {
     pub fn entry(&self) -> Entry {
         Entry { key: self.key, hash: self.contents.hash() }
     }
+
+    /// That of all its tiles.
+    pub fn imprint(&self) -> Imprint {
+        let tiles =
+            (0..).zip(&self.forms).map(|(number, &it)| Imprint::of_tile(self.key, number, it));
+        Imprint(tiles.fold(0, |sum, tile| sum.wrapping_add(tile.0)))
+    }
 }
 
 /// All that a row records of its bricks.

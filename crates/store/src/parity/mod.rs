@@ -44,6 +44,9 @@
 //! A row's cache key is the hash of a byte that is 0 for P and 1 for Q, followed by the cache key at
 //! each data place, which is zeros where there is no brick. Its lineage key is the first eight bytes,
 //! little-endian, of the same hash with little-endian lineage keys in place of the cache keys.
+//!
+//! Where a scan's brick has the hashes of its totals, a row has its keeper's [`Attestation`]. So two
+//! keepers that reuse their rows can still be compared.
 
 mod code;
 mod fold;

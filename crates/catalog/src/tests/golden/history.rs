@@ -149,7 +149,14 @@ impl History {
         let error = error!(Invalid, "there is no such dimension");
         let refusal = change::Refuse { user: "ann".into(), request_id: "refused".into(), error };
         self.try_run(refusal).unwrap_err();
-        let job = self.submit(derivation("running", &edited, "other"));
+        let job = self.submit(Submission {
+            precedent_key: Some(token("steps")),
+            ..derivation("running", &edited, "other")
+        });
+        let stripes = vec![halocline_core::Stripe { number: 0, members: vec![0, 1], period: 2 }];
+        let nodes = [(0, [(1, vec![NodeId(2)])].into())].into();
+        let precedent = crate::Precedent { source: Some(edited.cells), nodes, stripes };
+        self.run(change::SetPrecedent { job, fence: 1, precedent });
         let attempts = Attempts { furthest: Milestone { start: 0, stage: 1, bricks: 2 }, spent: 1 };
         self.run(change::RecordAttempts { job, fence: 1, attempts });
         self.run(change::Rescue(change::Assign { job, fence: 1, node: NodeId(2) }));

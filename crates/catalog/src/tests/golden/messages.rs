@@ -259,6 +259,8 @@ impl Reads {
         let filter = JobFilter { limit: 100, ..JobFilter::default() };
         self.add(read::Jobs { filter: filter.clone() }, filter.apply(state.jobs()));
         self.add(read::Submitter { job: id }, "ann".into());
+        let job = state.jobs().find(|it| it.submission.precedent_key.is_some()).unwrap().id;
+        self.add(read::Precedent { job }, state.precedent(job));
     }
 
     fn add_nodes(&mut self, state: &State) {

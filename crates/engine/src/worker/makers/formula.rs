@@ -105,8 +105,7 @@ impl FormulaMaker {
         let Context { local, plan, resources, progress, stripes, .. } = &*self.context;
         let preparing = Box::pin(async {
             let column_turn = self.exchange.column_turn(brick).await;
-            let bytes = self.exchange.input_bytes(brick, &[self.plan.root()]);
-            let memory = local.memory.folded_inputs.reserve(bytes).await;
+            let memory = self.reserve_folded_inputs(brick).await;
             let inputs = self.gather_inputs(brick, HaloFetch::Now).await?;
             let (key, term) =
                 (plan.brick_key(brick, inputs.output_key()), PendingTerm::of(&inputs));
@@ -125,6 +124,18 @@ impl FormulaMaker {
         let folded = row.fold((place, key), (form.dtype, form.tiling), Box::new(output)).await?;
         let (balance, imprint) = (term.complete(&folded.total_hashes), folded.imprint);
         Ok(Made { balance, imprint, ..Made::new(folded.entry, Size::linked(0), Origin::New) })
+    }
+
+    /// Finds a brick's key, and what its carries add to the balance, without reading its cells.
+    pub async fn identify(&self, brick: BrickId) -> Result<(Key, PendingTerm)> {
+        let _memory = self.reserve_folded_inputs(brick).await;
+        let inputs = self.gather_inputs(brick, HaloFetch::Later).await?;
+        Ok((self.context.plan.brick_key(brick, inputs.output_key()), PendingTerm::of(&inputs)))
+    }
+
+    async fn reserve_folded_inputs(&self, brick: BrickId) -> Reservation {
+        let bytes = self.exchange.input_bytes(brick, &[self.plan.root()]);
+        self.context.local.memory.folded_inputs.reserve(bytes).await
     }
 
     async fn reserve_inputs(&self, brick: BrickId) -> [Reservation; 2] {

@@ -14,11 +14,11 @@ use std::sync::Arc;
 
 use halocline_core::{BrickId, Digest, Op, Result, ShardId, error};
 
-pub use self::copy::{collect_upload, copy_shard};
-use self::{
-    formula::FormulaMaker, generate::GenerateMaker, import::ImportMaker, patch::PatchMaker,
-    revive::ReviveMaker,
+pub use self::{
+    copy::{collect_upload, copy_shard},
+    formula::FormulaMaker,
 };
+use self::{generate::GenerateMaker, import::ImportMaker, patch::PatchMaker, revive::ReviveMaker};
 use super::{
     context::{Context, Made},
     exchange::{AnswerMemo, Exchange},
@@ -28,7 +28,7 @@ use super::{
 use crate::{
     Outside,
     crosscheck::{Author, CrossCheck},
-    local::{KeyLocks, LocalNode, Row},
+    local::{KeyLocks, LocalNode},
     reader::Reader,
     replicator::Replicator,
     vault::Vault,
@@ -48,6 +48,7 @@ pub struct Services {
 /// Makes the bricks of one run.
 pub struct Maker {
     context: Arc<Context>,
+    reuse: Arc<Reuse>,
     kind: Kind,
 }
 
@@ -77,7 +78,7 @@ impl Maker {
             doubted_until,
         ));
 
-        let shared = context.clone();
+        let (shared, own) = (context.clone(), reuse.clone());
         let kind = match spec.stage.op {
             Op::Formula(_) => {
                 let plan = Arc::new(FormulaPlan::new(context.plan.clone(), spec.tables)?);
@@ -106,7 +107,7 @@ impl Maker {
             }
             Op::Upload => Kind::Upload,
         };
-        Ok(Self { context, kind })
+        Ok(Self { context, reuse: own, kind })
     }
 
     /// Puts a shard's bricks in the order in which to start them, if `at_once` are made at a time.
@@ -155,10 +156,14 @@ impl Maker {
         }
     }
 
-    /// Computes a brick, and adds it to a row of parity at this place.
-    pub async fn fold(&self, brick: BrickId, row: &Row, place: usize) -> Result<Made> {
+    pub fn reuse(&self) -> &Reuse {
+        &self.reuse
+    }
+
+    /// What makes the members of a row of parity.
+    pub fn for_rows(&self) -> Result<&FormulaMaker> {
         match &self.kind {
-            Kind::Formula(maker) => maker.fold(brick, row, place).await,
+            Kind::Formula(maker) => Ok(maker),
             _ => Err(error!(Internal, "only a formula's output has parity")),
         }
     }

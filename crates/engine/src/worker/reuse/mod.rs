@@ -5,11 +5,11 @@ mod totals;
 use std::sync::Arc;
 
 use halocline_core::{BrickId, Digest, JobId, ShardId};
-use halocline_store::{Entry, Key, Size};
+use halocline_store::{Entry, Key, Size, parity::Attestation};
 
 pub use self::totals::StoredTotals;
 use super::context::{Context, Made, Origin, StoredBrick};
-use crate::local::{KeyLock, KeyLocks};
+use crate::local::{KeyLock, KeyLocks, WrittenRow};
 
 /// A brick that has its name in a shard of the output.
 pub struct Placed {
@@ -61,8 +61,12 @@ impl Reuse {
 
     /// The latest brick on this node with the same lineage key, some of whose slabs may still hold.
     pub fn previous_output(&self, brick: BrickId) -> Option<StoredBrick> {
-        let Context { local, plan, .. } = &*self.context;
-        let (entry, shard) = local.store.latest_in(plan.lineage_key(brick))?;
+        self.latest_in(self.context.plan.lineage_key(brick))
+    }
+
+    /// The latest brick or row on this node with a lineage key.
+    pub fn latest_in(&self, lineage_key: u64) -> Option<StoredBrick> {
+        let (entry, shard) = self.context.local.store.latest_in(lineage_key)?;
         self.trusts(shard.stage.job).then_some(StoredBrick { shard, entry })
     }
 
@@ -73,14 +77,28 @@ impl Reuse {
 
     /// Links an earlier brick with the same cache key into a shard. None if there is no sound one.
     pub async fn link(&self, shard: ShardId, key: Key) -> Option<Placed> {
-        let Context { local, restorer, .. } = &*self.context;
-        let (found, from) = local.store.find(key.cache_key)?;
-        let earlier = StoredBrick { shard: from, entry: found };
+        let (entry, from) = self.context.local.store.find(key.cache_key)?;
+        self.link_from(StoredBrick { shard: from, entry }, shard, key).await
+    }
+
+    /// The same for a row of parity. Its index names each member by its whole key, so
+    /// the lineage must be the same too.
+    pub async fn link_row(&self, shard: ShardId, key: Key) -> Option<WrittenRow> {
+        let local = &self.context.local;
+        let found = [local.store.latest_in(key.lineage_key), local.store.find(key.cache_key)];
+        let (entry, from) = found.into_iter().flatten().find(|(entry, _)| entry.key == key)?;
+        let placed = self.link_from(StoredBrick { shard: from, entry }, shard, key).await?;
+        let attestation = Attestation::from_hashes(&placed.total_hashes)?;
+        Some(WrittenRow { entry, bytes: placed.size.stored, attestation })
+    }
+
+    async fn link_from(&self, earlier: StoredBrick, shard: ShardId, key: Key) -> Option<Placed> {
+        let StoredBrick { shard: from, entry: found } = earlier;
         if !self.approves(earlier).await {
             return None;
         }
         let entry = Entry { key, ..found };
-        let brick = restorer.link((found, from), entry, shard).await.ok()?;
+        let brick = self.context.restorer.link((found, from), entry, shard).await.ok()?;
         let total_hashes = brick.contents().total_hashes.clone();
         Some(Placed { entry, size: Size::linked(brick.stored_bytes()), total_hashes })
     }

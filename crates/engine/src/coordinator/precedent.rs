@@ -1,0 +1,184 @@
+//! Sending work to the nodes that have done it before, since only they can link it.
+//!
+//! Those are usually the replicas of its source. They are not if the source has moved since a job
+//! failed, and a keeper seldom is. So the catalog remembers them, as a job's [`Precedent`].
+
+use std::collections::BTreeMap;
+
+use halocline_catalog::{Member, Precedent, Racks, Submission};
+use halocline_core::{NodeId, Peer, Stripe};
+
+use super::{
+    arrays::{Arrays, StageSetup},
+    roll::member,
+};
+use crate::{
+    local::LocalNode,
+    wire::{Report, RunId, Spec, TaskState},
+};
+
+/// Nodes, by shard.
+type Voters = BTreeMap<u32, Vec<NodeId>>;
+
+/// What a job's precedent says of one stage.
+pub struct Earlier<'a> {
+    local: &'a LocalNode,
+    precedent: &'a Precedent,
+    stage: u32,
+}
+
+impl<'a> Earlier<'a> {
+    /// None if the job reads another version, most of which is on other nodes. That is a new array
+    /// under an old name, and the nodes would borrow it only to find nothing that they could reuse.
+    pub fn of(
+        local: &'a LocalNode,
+        precedent: &'a Precedent,
+        (job, stage): (&Submission, u32),
+        spec: &Spec,
+    ) -> Option<Self> {
+        let (earlier, shards) = (Self { local, precedent, stage }, precedent.nodes.get(&stage)?);
+        let planned = || shards.iter().filter(|it| !spec.placement.replicas(*it.0).is_empty());
+        let near = planned().filter(|(shard, nodes)| any_votes(local, spec, **shard, nodes));
+        let is_alike =
+            precedent.source == job.placed_with() || 2 * near.count() >= planned().count();
+        is_alike.then_some(earlier)
+    }
+
+    fn nodes_of(&self, shard: u32) -> &[NodeId] {
+        self.precedent.nodes_of(self.stage, shard)
+    }
+
+    /// Gives each shard back to the nodes that have it, if none of them would vote on it. A lone
+    /// holder would save nothing, since the other voters would still read the source.
+    pub fn recall_voters(&self, setup: &mut StageSetup, arrays: &Arrays) {
+        let (members, spec) = (self.local.catalog.members(), &setup.spec);
+        let is_fit = |node: &NodeId| {
+            member(&members, *node).is_some_and(Member::takes_data)
+                && !spec.policy.suspects.contains_key(node)
+        };
+        let copied = spec.placement.shards().filter(|&shard| self.nodes_of(shard).len() > 1);
+        let fit = |shard| (shard, self.nodes_of(shard).iter().copied().filter(is_fit).collect());
+        let voters = copied.map(fit).collect();
+        enlist(self.local, setup, arrays, voters);
+    }
+
+    /// Those of some nodes that have a shard, or all of them if none has.
+    pub fn narrow(&self, shard: u32, nodes: &mut Vec<NodeId>) {
+        let has_it = |node: &NodeId| self.nodes_of(shard).contains(node);
+        if nodes.iter().any(has_it) {
+            nodes.retain(has_it);
+        }
+    }
+
+    /// The earlier stripes that the `fit` nodes can make again, with the node at each place. A row can
+    /// be reused only in a stripe that has the same members.
+    pub fn stripes(
+        &self,
+        spec: &Spec,
+        fit: &[NodeId],
+        racks: &Racks,
+    ) -> Vec<(Stripe, Vec<NodeId>)> {
+        let staying = self.local.catalog.members().iter().filter(|it| !it.draining).count();
+        let (shards, mut newcomers) = (spec.layout.shards(&spec.stage.output), BTreeMap::new());
+        let inherit = |stripe: &Stripe| {
+            let mut places = vec![None; stripe.shards().count()];
+            let admits = |places: &[Option<NodeId>], node: &NodeId| {
+                !places.contains(&Some(*node))
+                    && !racks.crowds(*node, places.iter().flatten().copied())
+            };
+            for (place, shard) in stripe.shards().enumerate() {
+                let mut nodes = self.nodes_of(shard).iter().copied();
+                places[place] = nodes.find(|node| fit.contains(node) && admits(&places, node));
+            }
+            for (place, shard) in stripe.shards().enumerate() {
+                if places[place].is_none() {
+                    let lacks_source = |node| !any_votes(self.local, spec, shard, &[node]);
+                    let free = fit.iter().copied().filter(|node| admits(&places, node));
+                    let node =
+                        free.min_by_key(|it| (lacks_source(*it), newcomers.get(it).copied()))?;
+                    *newcomers.entry(node).or_insert(0) += 1;
+                    places[place] = Some(node);
+                }
+            }
+            Some((stripe.clone(), places.into_iter().flatten().collect()))
+        };
+        // A cluster that has shrunk must still have a node for repair to use.
+        let fits = |it: &&Stripe| {
+            it.shards().count() < staying && it.members.iter().all(|index| shards.contains(index))
+        };
+        self.precedent.stripes.iter().filter(fits).filter_map(inherit).collect()
+    }
+}
+
+/// Whether any of these nodes is among the replicas that would vote on a shard.
+fn any_votes(local: &LocalNode, spec: &Spec, shard: u32, nodes: &[NodeId]) -> bool {
+    local.replicas(&spec.placement, shard).members().iter().any(|it| nodes.contains(&it.id))
+}
+
+/// Lends each of the stripes' holders its source, if it lacks that.
+pub fn enlist_holders(local: &LocalNode, setup: &mut StageSetup, arrays: &Arrays) {
+    let plans = setup.spec.stripes.iter();
+    let holders = plans.flat_map(|plan| plan.stripe.members.iter().zip(plan.holders()));
+    let holders = holders.map(|(&shard, &holder)| (shard, vec![holder])).collect();
+    enlist(local, setup, arrays, holders);
+}
+
+/// Puts nodes first among a shard's replicas, and lends them its source, unless one of them votes already.
+fn enlist(local: &LocalNode, setup: &mut StageSetup, arrays: &Arrays, mut voters: Voters) {
+    let (StageSetup { spec, manifests, .. }, members) = (setup, local.catalog.members());
+    voters.retain(|&shard, nodes| !any_votes(local, spec, shard, nodes));
+    for (&shard, nodes) in &voters {
+        for (array, source) in arrays.loan(spec, shard) {
+            for &node in nodes {
+                manifests.entry(node).or_default().insert((array, shard), source.clone());
+            }
+        }
+    }
+    let replicas = |shard| {
+        let first = voters.get(&shard).map_or(&[][..], Vec::as_slice);
+        let mut others = spec.placement.replicas(shard);
+        others.retain(|Peer { id, .. }| !first.contains(id));
+        let first = first.iter().filter_map(|&node| Some(member(&members, node)?.peer.clone()));
+        (shard, first.chain(others))
+    };
+    spec.placement = spec.placement.shards().map(replicas).collect();
+}
+
+/// Notes the stripes that a stage is about to make.
+pub fn note_stripes(precedent: &mut Precedent, stage: u32, Spec { stripes, .. }: &Spec) {
+    precedent.stripes = stripes.iter().map(|plan| plan.stripe.clone()).collect();
+    let places = stripes.iter().flat_map(|plan| plan.stripe.shards().zip(&plan.nodes));
+    precedent.nodes.entry(stage).or_default().extend(places.map(|(shard, &it)| (shard, vec![it])));
+}
+
+/// Notes the nodes that have finished any brick of each shard, and says whether there are any.
+pub fn note_work(
+    precedent: &mut Precedent,
+    job: &Submission,
+    reports: &BTreeMap<(RunId, NodeId), Report>,
+) -> bool {
+    let (mut found, mut bricks) = (BTreeMap::<u32, Voters>::new(), BTreeMap::new());
+    for ((RunId { stage, .. }, node), report) in reports {
+        let index = stage.index as usize;
+        let deal = || job.layout_of(index).deal(&job.program.stages[index].output);
+        for (&shard, (_, state)) in &report.tasks {
+            let has_some = match state {
+                TaskState::Sealed(_) => true,
+                TaskState::Failed { unfinished, .. } if !unfinished.is_empty() => {
+                    let all = bricks.entry(index).or_insert_with(deal).get(&shard);
+                    all.is_some_and(|all| unfinished.len() < all.len())
+                }
+                _ => false,
+            };
+            if has_some {
+                let nodes = found.entry(stage.index).or_default().entry(shard).or_default();
+                nodes.extend((!nodes.contains(node)).then_some(node));
+            }
+        }
+    }
+    let has_work = !found.is_empty();
+    for (stage, shards) in found {
+        precedent.nodes.entry(stage).or_default().extend(shards);
+    }
+    has_work
+}
