@@ -7,10 +7,10 @@ use halocline_core::{Digest, Result, error};
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    exchange::{Memo, Weigh},
+    exchange::{Memo, Until, Weigh},
     run::Run,
 };
-use crate::wire::{GetOpinion, Vote};
+use crate::wire::{GetOpinion, Subject, Vote};
 
 /// About what the memo holds for one opinion, and how many it keeps.
 const OPINION_BYTES: u64 = 256;
@@ -34,10 +34,13 @@ impl Opinions {
     /// See [`Opinion::vote`](crate::wire::Opinion::vote).
     pub async fn vote(&self, run: Arc<Run>, question: GetOpinion) -> Result<Option<Vote<Digest>>> {
         let key = Digest::of_value(&question);
+        // An author that has had its votes elsewhere leaves a slow witness no backlog.
+        let is_partial = matches!(question.subject, Subject::Partial { .. });
+        let until = if is_partial { Until::Unwanted } else { Until::Made };
         let forming = async move {
             let ended = || error!(Unavailable, "job {} has ended here", question.run.stage.job);
             run.until_stopped(run.maker().witness(question.subject)).await.ok_or_else(ended)?
         };
-        self.0.get((key, 0), &CancellationToken::new(), forming.boxed()).0.await
+        self.0.get((key, 0), (&CancellationToken::new(), until), forming.boxed()).0.await
     }
 }

@@ -7,12 +7,12 @@ use halocline_core::{BrickId, Counter, Digest, Result};
 
 use super::{
     boundary::Boundary,
-    memo::{Memo, Pending, Weigh},
+    memo::{Memo, Pending, Until, Weigh},
     rims::{FoundRim, HeldHalo, RimId, Want},
 };
 use crate::{
     crosscheck::Role,
-    wire::{HaloTimes, Partial, RunId, StoredTile, Subject, Term, Tree},
+    wire::{HaloTimes, Partial, Portion, RunId, StoredTile, Subject, Term, Tree},
     worker::context::Context,
 };
 
@@ -81,6 +81,18 @@ pub enum Answer {
 }
 
 impl Question {
+    /// A scan's total or a boundary will serve others too, but a reduction's has one author.
+    fn until(self) -> Until {
+        match self {
+            Self::Partial {
+                tree: Tree { portion: Portion::Lanes { .. }, .. },
+                role: Role::Witness,
+                ..
+            } => Until::Unwanted,
+            _ => Until::Made,
+        }
+    }
+
     /// Its level in a tree. The memo keeps answers from higher levels for longer.
     fn level(self) -> u32 {
         match self {
@@ -120,7 +132,7 @@ fn tile_bytes(tile: &StoredTile) -> usize {
 }
 
 /// One run's view of the memo. In each method, `make` is run only if the answer is not there or
-/// under way. It then runs to its end, even if nobody waits for it.
+/// under way. It then runs to its end, unless it only checks a reduction and nobody waits for it.
 #[derive(Clone)]
 pub struct Answers {
     context: Arc<Context>,
@@ -244,7 +256,8 @@ impl Answers {
 
     fn get(&self, question: Question, make: BoxFuture<'static, Result<Answer>>) -> Pending<Answer> {
         let Context { id, stop, resources, .. } = &*self.context;
-        let (answer, readers) = self.memo.get(((*id, question), question.level()), stop, make);
+        let key = ((*id, question), question.level());
+        let (answer, readers) = self.memo.get(key, (stop, question.until()), make);
         resources.exchange_account().add(Counter::MostReaders, readers);
         answer
     }

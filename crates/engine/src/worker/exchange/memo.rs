@@ -11,7 +11,7 @@ use std::{
 
 use futures::{
     FutureExt,
-    future::{BoxFuture, Shared, ready},
+    future::{BoxFuture, Shared, WeakShared, ready},
 };
 use halocline_core::{Result, error, panics};
 use parking_lot::Mutex;
@@ -31,9 +31,34 @@ pub trait Weigh: Sized {
 
 pub type Pending<V> = Shared<BoxFuture<'static, Result<V>>>;
 
+/// How long the making of a value goes on.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Until {
+    /// To its end, even if all who asked give up.
+    Made,
+    /// Only while somebody waits for it.
+    Unwanted,
+}
+
 struct Slot<V> {
-    value: Pending<V>,
+    value: Value<V>,
     readers: u64,
+}
+
+enum Value<V> {
+    Kept(Pending<V>),
+    /// Only those who wait for it keep it going.
+    Wanted(WeakShared<BoxFuture<'static, Result<V>>>),
+}
+
+impl<V> Slot<V> {
+    /// None if it has been abandoned.
+    fn pending(&self) -> Option<Pending<V>> {
+        match &self.value {
+            Value::Kept(value) => Some(value.clone()),
+            Value::Wanted(value) => value.upgrade(),
+        }
+    }
 }
 
 struct Table<K, V> {
@@ -58,43 +83,50 @@ impl<K: Ord + Clone + Send + 'static, V: Weigh + Clone + Send + Sync + 'static> 
         Self { table: Arc::new(Mutex::new(table)), capacity }
     }
 
-    /// The key's value, and how many have asked for it. If `make` is needed it runs until `stop`,
-    /// even if all who asked give up. A failure is remembered only if it is the plan's own, which
-    /// every replica would repeat: each level of a chain would otherwise triple the tries below it.
+    /// The key's value, and how many have asked for it. If `make` is needed it runs until `stop`
+    /// at the latest. A failure is remembered only if it is the plan's own, which every replica
+    /// would repeat: each level of a chain would otherwise triple the tries below it.
     pub fn get(
         &self,
         (key, shelf): (K, u32),
-        stop: &CancellationToken,
+        (stop, until): (&CancellationToken, Until),
         make: BoxFuture<'static, Result<V>>,
     ) -> (Pending<V>, u64) {
         let mut table = self.table.lock();
-        if let Some(slot) = table.values.get_mut(&key) {
+        if let Some(slot) = table.values.get_mut(&key)
+            && let Some(value) = slot.pending()
+        {
             slot.readers += 1;
-            return (slot.value.clone(), slot.readers);
+            return (value, slot.readers);
         }
         let stopped = || error!(Unavailable, "the job has stopped on this node");
         let (shared, capacity, stop, made_key) =
             (self.table.clone(), self.capacity, stop.clone(), key.clone());
+        let abandoned = CancellationToken::new();
+        let wanted = (until == Until::Unwanted).then(|| abandoned.clone().drop_guard());
         let task = tokio::spawn(async move {
             let make = panics::contain(make).map(Result::flatten);
-            let made = stop.run_until_cancelled(make).await.filter(|_| !stop.is_cancelled());
+            let making = abandoned.run_until_cancelled(stop.run_until_cancelled(make));
+            let made = making.await.flatten().filter(|_| !stop.is_cancelled());
             let made = made.unwrap_or_else(|| Err(stopped()));
-            let bytes = match &made {
-                Ok(value) => Some(value.bytes()),
-                Err(cause) => (!cause.is_retryable()).then_some(FAILURE_BYTES),
-            };
             let mut table = shared.lock();
-            if let Some(remnant) = made.as_ref().ok().and_then(V::remnant)
-                && let Some(slot) = table.values.get_mut(&made_key)
-            {
-                slot.value = ready(Ok(remnant)).boxed().shared();
+            if abandoned.is_cancelled() {
+                table.clear_if_abandoned(&made_key);
+            } else {
+                table.settle(made_key, shelf, &made, capacity);
             }
-            table.settle(made_key, shelf, bytes, capacity);
             made
         });
-        let value =
-            task.map(move |joined| joined.unwrap_or_else(|_| Err(stopped()))).boxed().shared();
-        table.values.insert(key, Slot { value: value.clone(), readers: 1 });
+        let value = task.map(move |joined| {
+            drop(wanted);
+            joined.unwrap_or_else(|_| Err(stopped()))
+        });
+        let value = value.boxed().shared();
+        let held = match value.downgrade().filter(|_| until == Until::Unwanted) {
+            Some(value) => Value::Wanted(value),
+            None => Value::Kept(value.clone()),
+        };
+        table.values.insert(key, Slot { value: held, readers: 1 });
         (value, 1)
     }
 
@@ -115,9 +147,23 @@ impl<K: Ord + Clone + Send + 'static, V: Weigh + Clone + Send + Sync + 'static> 
     }
 }
 
-impl<K: Ord, V> Table<K, V> {
-    fn settle(&mut self, key: K, shelf: u32, bytes: Option<u64>, capacity: u64) {
-        let Some(bytes) = bytes else { return drop(self.values.remove(&key)) };
+impl<K: Ord, V: Weigh + Clone + Send + Sync + 'static> Table<K, V> {
+    /// Somebody may have asked again since, and begun it afresh.
+    fn clear_if_abandoned(&mut self, key: &K) {
+        if self.values.get(key).is_some_and(|slot| slot.pending().is_none()) {
+            self.values.remove(key);
+        }
+    }
+
+    fn settle(&mut self, key: K, shelf: u32, made: &Result<V>, capacity: u64) {
+        let (kept, bytes) = match made {
+            Ok(value) => (Ok(value.remnant().unwrap_or_else(|| value.clone())), value.bytes()),
+            Err(cause) if cause.is_retryable() => return drop(self.values.remove(&key)),
+            Err(cause) => (Err(cause.clone()), FAILURE_BYTES),
+        };
+        if let Some(slot) = self.values.get_mut(&key) {
+            slot.value = Value::Kept(ready(kept).boxed().shared());
+        }
         // Room is made first, so that a value larger than all of it is still kept for a while.
         while self.shelves.values().map(|shelf| shelf.bytes).sum::<u64>() + bytes > capacity
             && let Some(fullest) = self.shelves.values_mut().max_by_key(|shelf| shelf.bytes)
@@ -149,7 +195,7 @@ mod tests {
     #[tokio::test]
     async fn those_who_ask_after_a_value_is_made_get_its_remnant() {
         let (memo, stop) = (Memo::<u8, u64>::new(1 << 20), CancellationToken::new());
-        let get = |made| memo.get((0, 0), &stop, ready(Ok(made)).boxed()).0;
+        let get = |made| memo.get((0, 0), (&stop, Until::Made), ready(Ok(made)).boxed()).0;
         let (first, second) = (get(42), get(0));
         assert_eq!((first.await.unwrap(), second.await.unwrap()), (42, 42));
         assert_eq!(get(0).await.unwrap(), 2);
@@ -159,7 +205,10 @@ mod tests {
     async fn a_value_on_a_high_shelf_outlasts_many_on_a_low_one() {
         let (memo, stop) = (Memo::<u8, u64>::new(64), CancellationToken::new());
         for key in 0..100 {
-            memo.get((key, u32::from(key == 0)), &stop, ready(Ok(0)).boxed()).0.await.unwrap();
+            memo.get((key, u32::from(key == 0)), (&stop, Until::Made), ready(Ok(0)).boxed())
+                .0
+                .await
+                .unwrap();
         }
         assert!(memo.has(&0) && !memo.has(&1) && memo.has(&99));
     }
@@ -167,7 +216,7 @@ mod tests {
     #[tokio::test]
     async fn only_a_failure_of_the_plan_is_remembered() {
         let (memo, stop) = (Memo::<u8, u64>::new(1 << 20), CancellationToken::new());
-        let get = |key, made| memo.get((key, 0), &stop, ready(made).boxed()).0;
+        let get = |key, made| memo.get((key, 0), (&stop, Until::Made), ready(made).boxed()).0;
         get(0, Err(error!(Unavailable, "a replica is down"))).await.unwrap_err();
         assert_eq!(get(0, Ok(1)).await.unwrap(), 1);
         get(1, Err(error!(Invalid, "a cell does not fit"))).await.unwrap_err();
@@ -175,9 +224,32 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn an_unwanted_value_is_dropped_with_its_last_reader_and_can_be_begun_again() {
+        let (memo, stop) = (Memo::<u8, u64>::new(1 << 20), CancellationToken::new());
+        let get = |key, make| memo.get((key, 0), (&stop, Until::Unwanted), make).0;
+        for (key, is_asked_again) in [(0, false), (1, true)] {
+            let (mut sender, made) = tokio::sync::oneshot::channel();
+            let first = get(key, made.map(|it| Ok(it.unwrap())).boxed());
+            let second = get(key, ready(Ok(1)).boxed());
+            drop(first);
+            tokio::task::yield_now().await;
+            assert!(!sender.is_closed());
+            drop(second);
+            let again = is_asked_again.then(|| get(key, ready(Ok(2)).boxed()));
+            sender.closed().await;
+            assert_eq!(memo.has(&key), is_asked_again);
+            if let Some(again) = again {
+                assert_eq!(again.await.unwrap(), 2);
+                assert_eq!(get(key, ready(Ok(3)).boxed()).await.unwrap(), 2);
+            }
+        }
+    }
+
+    #[tokio::test]
     async fn a_panic_is_a_failure_that_nobody_retries() {
         let (memo, stop) = (Memo::<u8, u64>::new(1 << 20), CancellationToken::new());
-        let made = memo.get((0, 0), &stop, async { panic!("a bug") }.boxed()).0.await;
+        let made =
+            memo.get((0, 0), (&stop, Until::Made), async { panic!("a bug") }.boxed()).0.await;
         assert_eq!(made.unwrap_err().kind, halocline_core::ErrorKind::Internal);
     }
 }

@@ -45,7 +45,7 @@ pub use self::{
     answers::AnswerMemo,
     launch::{Launched, Purpose},
     local_carries::{ColumnTurn, PromisedTotal},
-    memo::{Memo, Weigh},
+    memo::{Memo, Until, Weigh},
     queue::Ticket,
     summaries::pass_bytes,
 };
