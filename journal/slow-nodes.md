@@ -54,10 +54,43 @@ Small jobs' p99 was 0.42 s with a stall. With a pause it was 0.36 s, but **3.8 a
 - **Going round is not always cheap.** A mean queues all its votes at the start, so a wrong verdict of under a second moved 670 of them. That is the table's 16.3. A verdict must now last before it counts.
 - **A first ping queues behind cells,** so a large job's work now waits for the second before it hedges.
 
+## False verdicts on a busy machine
+
+With four rigs on one real disk, healthy jobs named up to 49 substitutes. Every node's disk was then erratic, and among twelve such nodes one is always far behind the median.
+The simulator shows the same if each disk takes one to four times as long as usual, and stalls every few seconds for up to 5 s. These are six seeds of a cumsum, and each row adds to the one before.
+
+| Rule | Substitutes | Hedges | Seconds |
+|---|---|---|---|
+| Compare with the median | 62 51 37 71 65 50 | 165 47 20 77 182 140 | 48 55 48 44 45 51 |
+| Also stand apart from the third worst node, in rate and in the longest call of the last minute | 12 22 0 0 0 0 | 11 9 0 0 0 0 | 39 50 38 34 34 38 |
+| Name no substitute until a fifth is lost, or the others are 70% done | 12 0 0 0 0 0 | 0 0 0 0 0 0 | 37 33 38 34 34 38 |
+
+The last two rows also asked spare witnesses later, which is described below. In the first seed one disk was found to do a third of the median's rate, and was replaced 8 s later.
+
+**The prices.** Three slow nodes in twelve now hide each other. And a stall that ends just short of a fifth is waited out: one of 2.5 s in a job of 9.6 s cost 2.4 s, against 1.6 s with substitutes.
+In a longer job the same stall took 21.3 s without substitutes, and 21.5 s with twelve. A stage with stripes does not wait, since its nodes keep step, and a slow one holds all the others up.
+
+**What is left.** On the rig, with compilers on its cores, three means took 13 to 28 s with no verdict. The job that generated one source found five nodes' cores slow, and named four substitutes.
+Nodes whose threads get no time are slow, whatever the reason. A small job on disks that take a second over each call still finds the first two nodes that call theirs slow, for a moment.
+
+## Cancelling the loser
+
+A witness now drops a reduction's total once no author waits for it (`Until::Unwanted`). In the simulator a mean makes 2,304 totals, and one disk stalls for 3.5 s of its 29. The simulator passes on only half of all cancellations.
+
+| | Further totals made | Seconds |
+|---|---|---|
+| Before | 35 | 31.9 |
+| **The loser is cancelled** | 22 | 31.9 |
+| Instead, an author asks a spare only once its own total is made | 32 | 31.9 |
+| Both | 17 | 31.8 |
+
+Asking later gained too little, and made more calls count as hedges, so those few lines were not committed. A scan's totals and a stencil's boundaries are never cancelled, since other nodes will want them.
+Nor is the loser of a race for a shard, which was not built. With the wait above, that should nearly always be the slow node. Its work shows when it has recovered, and its copy saves a move.
+
 ## What to do next
 
 1. **Read less beside a slow node.** A substitute borrows from a replica's disk, and should share its reading. Why the others also share less is not known. Move a slow node's queued votes a few at a time, too.
-2. **Cancel the loser.** A losing call is dropped, but its node finishes the work, and so does the loser of a race for a shard. A worker has no way to stop one task.
+2. **Cancel the loser of a race for a shard.** A worker has no way to stop one task.
 3. **Leave a slow node the shards that it can finish.** That needs the same. Twelve shards over eleven nodes give one of them two, which alone is 1.17 times the healthy time.
 4. **Remember between jobs.** Each job finds the node again, and reads outside jobs avoid it only for 2 s after one. `status` names it only once a large job has committed.
 5. **Time a healthy mean on a quiet machine.** It may count as a small stage in `Speeds::judge`, which looks only at the output's bricks. Use the size of the source there.

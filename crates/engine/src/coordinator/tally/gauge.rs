@@ -37,11 +37,6 @@ impl Resource {
             Self::Cores => 2.5,
         }
     }
-
-    /// The part that a slow node must reach again. It is higher, so that noise changes no verdict.
-    pub fn recovered_pace(self) -> f64 {
-        1.25 * self.slow_pace()
-    }
 }
 
 /// Sums in which old work fades as new work is done. So an idle node keeps its last rate.

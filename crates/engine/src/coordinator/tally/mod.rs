@@ -125,7 +125,7 @@ impl<'a> Tally<'a> {
             further_tasks: BTreeMap::new(),
             loans: BTreeMap::new(),
             headway: Headway::new(patience, now),
-            speeds: Speeds::new(now),
+            speeds: Speeds::new(plans.values().any(|plan| plan.stripe.is_some()), now),
             has_short_vote: false,
             started: now,
             now,

@@ -6,6 +6,9 @@
 //! - one call to its disk has been open for far longer; or
 //! - its report is overdue, while the others have little to do.
 //!
+//! Its rate or its call must also stand apart from those of the [worst sound node](worst_sound), since
+//! among erratic nodes one is always far behind the median.
+//!
 //! Time spent waiting for other nodes is not counted, so a slow node makes no other look slow. Workers
 //! stop waiting for a slow node at once, since that is cheap and can be undone. Its shards go to
 //! other nodes only once they would be [finished sooner](Speeds::should_replace) there.
@@ -36,10 +39,20 @@ const MOST_WORK_COUNTED: f64 = 0.5;
 /// whichever is longest.
 const LEAST_MEMORY: f64 = 1.5;
 const PART_REMEMBERED: f64 = 0.1;
+/// A disk's worst call is remembered for about so many seconds.
+const WORST_CALL_MEMORY: f64 = 60.0;
+/// Two nodes, or one in so many, may be sick at once. What more of them show is the cluster's way.
+const ONE_SICK_IN: usize = 6;
+/// A slow node has less than this part of the rate of the slowest that must be sound.
+const APART: f64 = 0.65;
+/// It must then reach this multiple of the rate that it missed, so that noise changes no verdict.
+const RECOVERED: f64 = 1.25;
 /// About how much longer a stage gets if one node's shards are made again on the others.
 const COST_OF_REPLACING: f64 = 0.2;
 /// A node keeps its shards until it has lost this part of the stage's time, in case it recovers.
 const LEAST_LOSS: f64 = 0.05;
+/// The part of a stage after which substitutes would be too late to work alongside the others.
+const LAST_CALL: f64 = 0.7;
 /// A low rate may be bad luck, until it has cost this many more seconds.
 const PROOF: f64 = 1.0;
 /// A verdict moves every call that is queued at the node. So a pace above this must last
@@ -59,6 +72,8 @@ struct Track {
     gauges: [Gauge; Resource::ALL.len()],
     /// The seconds of its longest recent call to the disk.
     long_call: f64,
+    /// The seconds of the longest such call that has ended, which fade far more slowly.
+    worst_call: f64,
     headway: u64,
     bricks_done: u64,
     finished_after: Option<Duration>,
@@ -83,6 +98,8 @@ struct Lag {
 /// What the median node shows. Times are in seconds.
 struct Usual {
     rates: [Option<f64>; Resource::ALL.len()],
+    /// The rates of the slowest node that [must be sound](worst_sound).
+    low_rates: [Option<f64>; Resource::ALL.len()],
     long_call: f64,
     longest_wait: f64,
 }
@@ -98,10 +115,12 @@ pub struct Speeds {
     judged: Instant,
     /// When a node that is not slow last did any work.
     stirred: Instant,
+    /// Whether the nodes keep step with each other, as in a stripe, so that a slow one holds all up.
+    are_in_step: bool,
 }
 
 impl Speeds {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(are_in_step: bool, now: Instant) -> Self {
         let (tracks, forecast, usual_length) = Default::default();
         Self {
             tracks,
@@ -111,6 +130,7 @@ impl Speeds {
             started: now,
             judged: now,
             stirred: now,
+            are_in_step,
         }
     }
 
@@ -138,6 +158,10 @@ impl Speeds {
         let busy = load.disk.busy.saturating_sub(before.disk.busy).as_secs_f64();
         let faded = track.long_call * (-busy / self.memory).exp();
         track.long_call = faded.max(load.longest_disk_call.as_secs_f64());
+        let has_ended = load.longest_disk_call < before.longest_disk_call;
+        let ended = if has_ended { before.longest_disk_call.as_secs_f64() } else { 0.0 };
+        let fading = (-(now - heard).as_secs_f64() / WORST_CALL_MEMORY).exp();
+        track.worst_call = ended.max(track.worst_call * fading);
         let is_held_up = load.own_time() > before.own_time() + (now - heard) / 2;
         let has_worked = (report.headway, load.cores.bytes) != (track.headway, before.cores.bytes)
             || is_held_up && load.longest_disk_call < timeouts::STANDSTILL;
@@ -200,16 +224,21 @@ impl Speeds {
                 if track.is_busy { MOST_WORK_COUNTED } else { load.own_time().as_secs_f64() / 2.0 };
             work.min(MOST_WORK_COUNTED).max(track.long_call)
         };
-        let longest_wait =
-            timeouts::HICCUP.as_secs_f64() + LONGER_WAIT * median(heard().map(wait))?;
+        let worst_call = worst_sound(heard().map(|(it, _)| it.worst_call.max(it.long_call)))?;
+        let wait = median(heard().map(wait))?.max(worst_call);
+        let longest_wait = timeouts::HICCUP.as_secs_f64() + LONGER_WAIT * wait;
         let large = heard()
             .filter(|(it, load)| it.headway >= LEAST_HEADWAY || load.cores.bytes >= LEAST_BYTES);
         let is_large = 2 * large.count() > self.tracks.len();
         let rates = std::array::from_fn(|at| {
             median(heard().filter_map(|(track, _)| track.gauges[at].rate())).filter(|_| is_large)
         });
+        let low_rates = std::array::from_fn(|at| {
+            let rates = heard().filter_map(|(track, _)| track.gauges[at].rate());
+            worst_sound(rates.map(f64::recip)).map(f64::recip)
+        });
         let long_call = median(heard().map(|(track, _)| track.long_call))?;
-        Some(Usual { rates, long_call, longest_wait })
+        Some(Usual { rates, low_rates, long_call, longest_wait })
     }
 
     /// If more than two are overdue, the delay is a forwarder's, or this node's own.
@@ -255,7 +284,10 @@ impl Speeds {
         let left = (track.bricks() - track.bricks_done as f64).max(0.5);
         let finish = elapsed + left * a_brick / pace;
         let will_be_late = lost >= PROOF && finish > (1.0 + COST_OF_REPLACING) * length;
-        lost >= LEAST_LOSS * length && (pace == 0.0 || will_be_late)
+        // While the others have work of their own, it costs nothing to see whether it recovers.
+        let is_time =
+            self.are_in_step || lost >= COST_OF_REPLACING * length || elapsed >= LAST_CALL * length;
+        is_time && lost >= LEAST_LOSS * length && (pace == 0.0 || will_be_late)
     }
 
     /// How long the median node took over all its shards, or has taken so far.
@@ -298,23 +330,33 @@ impl Track {
         if self.is_late {
             return Some(0.0);
         }
-        let pace = |((gauge, rate), resource): ((&Gauge, Option<f64>), Resource)| {
+        let pace = |(at, resource): (usize, Resource)| {
+            let gauge = &self.gauges[at];
             let evidence = (resource.caution() * LEAST_MEMORY).max(usual.longest_wait) / 2.0;
-            let pace = gauge.rate_over(evidence)? / rate?;
+            let rate = gauge.rate_over(evidence)?;
+            let bar = (resource.slow_pace() * usual.rates[at]?).min(APART * usual.low_rates[at]?);
+            let (pace, is_under) = (rate / usual.rates[at]?, |bars: f64| rate < bars * bar);
             // A disk also moves little if it is asked for little at a time, but its calls are then short.
             let is_underused =
                 matches!(resource, Resource::Disk) && self.long_call <= usual.long_call;
             // A slow node is given little to do, so it must show that it has recovered.
             let is_slow = match self.lag {
-                Some(_) => pace < resource.recovered_pace(),
-                None => pace < resource.slow_pace() && gauge.is_bottleneck() && !is_underused,
+                Some(_) => is_under(RECOVERED),
+                None => is_under(1.0) && gauge.is_bottleneck() && !is_underused,
             };
             is_slow.then_some(pace)
         };
-        let paces = self.gauges.iter().zip(usual.rates).zip(Resource::ALL).filter_map(pace);
+        let paces = Resource::ALL.into_iter().enumerate().filter_map(pace);
         let has_stalled = self.load?.0.longest_disk_call.as_secs_f64() > usual.longest_wait;
         paces.min_by(f64::total_cmp).or(has_stalled.then_some(0.0))
     }
+}
+
+/// The highest of some nodes' values, once those of as many as may be sick are left out.
+fn worst_sound(values: impl Iterator<Item = f64>) -> Option<f64> {
+    let mut values = Vec::from_iter(values);
+    let sick = (values.len() / ONE_SICK_IN).max(QUORUM - 1).min(values.len().checked_sub(1)? / 2);
+    Some(*values.select_nth_unstable_by(sick, |a, b| b.total_cmp(a)).1)
 }
 
 fn median(values: impl Iterator<Item = f64>) -> Option<f64> {

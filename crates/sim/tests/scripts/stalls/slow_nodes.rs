@@ -1,9 +1,9 @@
 //! One node that is far slower than its peers, and clusters in which all are equally slow.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
 use fastrand::Rng;
-use futures::future::join;
+use futures::future::{Either::Left, join, join_all, select};
 use halocline_catalog::{Job, Version};
 use halocline_reference::Array;
 use halocline_sim::{Client, Cluster, Setup};
@@ -128,4 +128,57 @@ fn a_long_job_on_equal_nodes_does_nothing_twice() {
         assert_calm(&job);
         cluster.machines.iter().for_each(|machine| machine.set_disk_time(Duration::ZERO));
     });
+}
+
+#[test]
+fn a_short_stall_early_in_a_job_gets_no_substitute() {
+    let cluster = cluster(2 * DISK_TIME);
+    play(&cluster, async |client, _| {
+        let source = upload(client).await;
+        let machine = &cluster.machines[non_voter(&cluster).await];
+        let stall = async {
+            cluster.sleep(SECOND).await;
+            machine.set_stalled(true);
+            cluster.sleep(SECOND.mul_f64(2.5)).await;
+            machine.set_stalled(false);
+        };
+        let ((_, job), ()) = join(run(client, &source, &cumsum()), stall).await;
+        assert_calm(&job);
+    });
+}
+
+/// Has every disk slow down or hang now and then, as those do that share one overloaded store.
+async fn jam(cluster: &Cluster, seed: u64) {
+    let jam_one = async |node: usize| {
+        let (machine, mut rng) =
+            (&cluster.machines[node], Rng::with_seed(100 * seed + node as u64));
+        loop {
+            machine.set_disk_time(DISK_TIME.mul_f64(4f64.powf(rng.f64())));
+            cluster.sleep(SECOND.mul_f64(3.0 * rng.f64())).await;
+            machine.set_stalled(true);
+            cluster.sleep(SECOND.mul_f64(5.0 * rng.f64().powi(4))).await;
+            machine.set_stalled(false);
+        }
+    };
+    join_all((0..NODES).map(&jam_one)).await;
+}
+
+#[test]
+fn among_disks_that_are_all_erratic_only_the_worst_is_ever_replaced() {
+    for seed in 0..2 {
+        let cluster = cluster(DISK_TIME);
+        play(&cluster, async |client, _| {
+            let (source, steps) = (upload(client).await, cumsum());
+            let (running, jamming) =
+                (pin!(run(client, &source, &steps)), pin!(jam(&cluster, seed)));
+            let Left(((_, job), _)) = select(running, jamming).await else { unreachable!() };
+            for machine in &cluster.machines {
+                machine.set_stalled(false);
+                machine.set_disk_time(Duration::ZERO);
+            }
+            // Each node has about twelve shards.
+            let substitutes = job.stats.counts["stand_ins"];
+            assert!(substitutes < 20, "{substitutes} substitutes");
+        });
+    }
 }
