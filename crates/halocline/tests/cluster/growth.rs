@@ -212,7 +212,17 @@ async fn a_stand_in_hands_its_copies_back() {
 
 #[tokio::test]
 async fn a_move_outlives_its_target_its_sources_and_the_leader() {
-    let (mut lab, target) = (start(7).await, 6);
+    check_moves(start(7).await).await;
+}
+
+#[tokio::test]
+async fn so_does_a_move_beside_jobs_that_make_stripes() {
+    let flags = format!("--nodes 7 {SMALL_BRICKS} --retention 0s --striping always");
+    check_moves(Lab::start(&flags).await).await;
+}
+
+async fn check_moves(mut lab: Lab) {
+    let target = 6;
     lab.client.drain(lab.url(target)).await.unwrap();
     let large =
         lab.put("large", Cases::new(1).sea(DType::Float64, [2048, 16, 16], [4, 2, 2])).await;

@@ -17,13 +17,23 @@ async fn start(flags: &str) -> (Lab, Stored) {
 
 #[tokio::test]
 async fn every_pair_can_be_erased_right_after_a_commit() {
-    let (mut lab, first) = start("").await;
+    erase_every_pair("").await;
+}
+
+#[tokio::test]
+async fn every_pair_can_be_erased_right_after_a_commit_of_parity() {
+    erase_every_pair("--striping always").await;
+}
+
+async fn erase_every_pair(flags: &str) {
+    let (mut lab, first) = start(flags).await;
     let mut arrays = vec![first];
     let pairs = (0..7).flat_map(|a| (0..a).map(move |b| [a, b]));
     for (round, pair) in (2..).zip(pairs) {
         eprintln!("erasing {pair:?}");
         let sea = lab.put("sea", sea(round)).await;
         let heat = lab.commit(&sea, &cumsum(), "heat").await;
+        assert!(flags.is_empty() || lab.has_parity(heat.job.id));
         lab.erase(&pair).await;
         assert!(lab.verify(&heat).await.copies_unreachable > 0, "they kept nothing");
         arrays.extend([sea, heat.clone()]);

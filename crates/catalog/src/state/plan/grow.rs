@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use halocline_core::NodeId;
+use halocline_core::{NodeId, ShardId};
 
 use super::{CHOICES, Planner, Queue, Step};
 use crate::{ReplicaSetId, timeouts};
@@ -90,7 +90,11 @@ impl Planner<'_> {
                 let is_its = set.target.is_none() && set.destination().any(|it| it == from);
                 let is_welcome =
                     !self.members(id).any(|it| it == to) && !self.crowds(id, Some(from), to);
-                if is_its && is_welcome && self.queues[&to].fits(set) {
+                // Later stripes were planned with the new node. Each has sets of its own, so evening
+                // those out too would never end while clients keep making them.
+                let is_earlier = |it: ShardId| it.stage.job.0 <= state.nodes[&to].last_job_before;
+                let is_owed = !set.is_striped() || set.shards.iter().next().is_some_and(is_earlier);
+                if is_its && is_welcome && is_owed && self.queues[&to].fits(set) {
                     offers.extend(self.loads().gain(id, from, to).map(|gain| (gain, id, from)));
                 }
             }
