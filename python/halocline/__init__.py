@@ -16,6 +16,7 @@ from ._rolling import Cumulative, Rolling, RollingExp
 from ._weighted import Weighted
 from .array import Array
 from .client import Client, connect
+from .dataset import Dataset
 from .errors import (
     Conflict,
     Corrupt,
@@ -42,6 +43,7 @@ __all__ = [
     "Conflict",
     "Corrupt",
     "Cumulative",
+    "Dataset",
     "Denied",
     "Explanation",
     "Fit",

@@ -1,35 +1,46 @@
 """Exports, by the same code as `halocline export`."""
 
-import os
+from __future__ import annotations
 
-from ._select import Key
+import os
+from collections.abc import Mapping
+from typing import TYPE_CHECKING
+
 from ._session import Json, Session
 from .errors import Conflict, Invalid
+
+if TYPE_CHECKING:
+    from .plan import Plan
 
 
 def export_here(
     session: Session,
-    array: Json,
-    key: Key,
+    selections: Mapping[str, Plan],
+    dataset: Json | None,
     path: str | os.PathLike[str],
     form: str,
     overwrite: bool,
 ) -> None:
-    """Writes a selection to a path on this machine."""
-    ranges = {
-        dim: at if isinstance(at, int) else {"start": at.start, "stop": at.stop}
-        for (dim, at), length in zip(key.items(), array["shape"], strict=True)
-        if at != range(length)
-    }
-    steps = [{"op": "isel", "ranges": ranges}] if ranges else []
+    """Writes one selection to a path on this machine, or those of a dataset with its own labels."""
+    variables = [(name, it._source, _steps(it)) for name, it in selections.items()]
     try:
-        session.export(array, steps, os.path.expanduser(path), form, bool(overwrite))
+        session.export(variables, dataset, os.path.expanduser(path), form, bool(overwrite))
     except Conflict as refusal:
         raise Conflict(str(refusal).replace("--overwrite", "overwrite=True")) from None
+
+
+def _steps(selection: Plan) -> list[Json]:
+    axes = zip(selection._key().items(), selection._source["shape"], strict=True)
+    ranges = {
+        dim: at if isinstance(at, int) else {"start": at.start, "stop": at.stop}
+        for (dim, at), length in axes
+        if at != range(length)
+    }
+    return [{"op": "isel", "ranges": ranges}] if ranges else []
 
 
 def export_by_nodes(session: Session, array: Json, url: str) -> None:
     """Has the nodes write a whole version to a URL."""
     if not (isinstance(url, str) and "://" in url):
         raise Invalid(f"give a file:// or s3:// URL, not {url!r}; `to_zarr` writes on this machine")
-    session.export(array, [], url, "zarr", overwrite=False)
+    session.export([(array["name"], array, [])], None, url, "zarr", overwrite=False)

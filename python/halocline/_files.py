@@ -13,6 +13,12 @@ def start_import(
     session: Session, name: str, sources: str | Sequence[str], options: Json, request_id: str
 ) -> Json:
     """The record of the job, with this request id, that reads these URLs or patterns."""
+    request = {"request_id": request_id, "output": name, "sources": urls(sources)} | options
+    record: Json = session.call("POST", route("imports"), request, SURVEY_SECONDS)
+    return record
+
+
+def urls(sources: str | Sequence[str]) -> list[str]:
     listed = list(sources) if isinstance(sources, Sequence) else []
     listed = [sources] if isinstance(sources, str) else listed
     if not listed or not all(isinstance(url, str) and "://" in url for url in listed):
@@ -20,6 +26,4 @@ def start_import(
             "give file:// or s3:// URLs that the nodes can read; "
             "for files that only this machine has, use `put` or `halocline import`"
         )
-    request = {"request_id": request_id, "output": name, "sources": listed} | options
-    record: Json = session.call("POST", route("imports"), request, SURVEY_SECONDS)
-    return record
+    return listed

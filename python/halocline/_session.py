@@ -130,9 +130,17 @@ class Session:
         """Asks for an upload's commit, and gives the job's record once it has ended."""
         return dict(json.loads(self._connected().finish_upload(job, hashes)))
 
-    def export(self, array: Json, steps: list[Json], path: str, form: str, overwrite: bool) -> None:
-        """Exports a selection to a path on this machine, or has the nodes export to a URL."""
-        request = {"array": array | {"attrs": None}, "steps": steps}
+    def export(
+        self,
+        variables: list[tuple[str, Json, list[Json]]],
+        dataset: Json | None,
+        path: str,
+        form: str,
+        overwrite: bool,
+    ) -> None:
+        """Exports named selections to a path on this machine, or has the nodes export to a URL."""
+        bare = [[name, array | {"attrs": None}, steps] for name, array, steps in variables]
+        request = {"variables": bare, "dataset": dataset}
         self._connected().export(_encode(request | {"format": form, "overwrite": overwrite}), path)
 
     def _connected(self) -> "_rust.Client":

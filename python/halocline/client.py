@@ -8,20 +8,26 @@ import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
-from typing import Any, Literal, Self
+from typing import TYPE_CHECKING, Any, Literal, Self, overload
 
 from ._access import AccessCalls
 from ._append import Key, Region, aligned, edit, key_labels, placing
 from ._builder import names
+from ._datasets import import_dataset, put_dataset
 from ._files import start_import
+from ._records import is_record, read_record
 from ._session import Json, Session, request_id, route
 from ._space import Space, Ttl, trusting, ttl_text
 from ._upload import Chunks, Source, chunk_lengths, note_outcome, upload
 from .array import Array
+from .dataset import Dataset
 from .errors import Gone, HaloclineError, Invalid, NotFound, Unauthenticated
 from .job import Job
 from .latest import Latest, open_latest
 from .plan import Plan
+
+if TYPE_CHECKING:
+    import xarray as xr
 
 
 def connect(
@@ -73,6 +79,23 @@ class Client(AccessCalls, Space):
 
     def open(self, name: str, version: int | None = None) -> Array:
         """A version of an array, or else the current one. `name` may also be `NAME@VERSION`."""
+        array = self._open(name, version)
+        if is_record(array._source):
+            raise Invalid(
+                f'{array.name} is a dataset; use client.dataset("{array.name}"), or for one '
+                f'variable client["{array.name}.VARIABLE"]'
+            )
+        return array
+
+    def dataset(self, name: str) -> Dataset:
+        """The current version of each variable of a dataset, with its global attributes."""
+        record = self._open(name, None)
+        variables, labels = read_record(self._session, record._source)
+        found = Dataset({it: self.open(f"{record.name}.{it}") for it in variables})
+        found._labels = labels
+        return found
+
+    def _open(self, name: str, version: int | None) -> Array:
         if not (isinstance(name, str) and re.fullmatch(r"[^@]+(@[0-9]+)?", name)):
             raise Invalid(f'give an array\'s name, such as "sst" or "sst@3", not {name!r}')
         name, pinned, number = name.partition("@")
@@ -95,10 +118,18 @@ class Client(AccessCalls, Space):
 
     def __contains__(self, name: str) -> bool:
         try:
-            self.open(name)
+            self._open(name, None)
         except (NotFound, Gone):
             return False
         return True
+
+    @overload
+    def put(
+        self, name: str, values: "xr.Dataset", *, chunks: Chunks = ..., **options: Any
+    ) -> Dataset: ...
+
+    @overload
+    def put(self, name: str, values: Any, *arguments: Any, **options: Any) -> Array: ...
 
     def put(
         self,
@@ -115,7 +146,7 @@ class Client(AccessCalls, Space):
         key: Key = None,
         overwrite: bool = False,
         trust_checks_within: Ttl | None = None,
-    ) -> Array:
+    ) -> Array | Dataset:
         """Stores `values` as the next version of `name`.
 
         After an error nothing is stored, unless the error says that the job may have committed.
@@ -124,7 +155,8 @@ class Client(AccessCalls, Space):
             name: The array's name.
             values: A NumPy array, whose masked cells become NaN, or a DataArray, whose
                 coordinates and attributes are kept. A lazy one is read a part at a time, and so
-                is an `Array`, which may be another cluster's.
+                is an `Array`, which may be another cluster's. An xarray Dataset is stored a
+                variable at a time, each as `NAME.VARIABLE`, and gives a `Dataset`.
             dims: Needed for NumPy, unless `dim_0`, `dim_1`, ... will do.
             chunks: A length for each dimension, in order or by name. Else Dask's, or a default.
             append_dim: Adds the values after the array's end on this dimension.
@@ -144,14 +176,19 @@ class Client(AccessCalls, Space):
         if isinstance(dims, set | frozenset) or isinstance(chunks, set | frozenset):
             raise Invalid("a set has no order; give dims and chunks in the order of the axes")
         dims = None if dims is None else names(dims)
+        values = values.to_xarray() if isinstance(values, Dataset) else values
+        if (xarray := sys.modules.get("xarray")) and isinstance(values, xarray.Dataset):
+            options: Json = {"dims": dims, "chunks": chunks, "append_dim": append_dim, "ttl": ttl}
+            options |= {"region": region, "valid_range": valid_range, "assume_same": assume_same}
+            options |= {"key": key, "overwrite": overwrite}
+            put_dataset(self, name, values, options | {"trust_checks_within": trust_checks_within})
+            return self.dataset(name)
         base = None if append_dim is None and region is None else self.open(name)
         if isinstance(values, str | os.PathLike):
             raise Invalid("put takes cells; for a file, use xarray or `halocline import`")
         # A stored array's name is not that of its variable.
         values = values._labelled().rename(None) if isinstance(values, Plan) else values
         xarray = sys.modules.get("xarray")
-        if xarray and isinstance(values, xarray.Dataset):
-            raise Invalid(f"put one variable of the Dataset: {', '.join(map(str, values))}")
         if xarray and isinstance(values, xarray.DataArray | xarray.Variable):
             from ._labels import labelled, source_of  # noqa: PLC0415 - xarray is slow to import.
 
@@ -237,6 +274,20 @@ class Client(AccessCalls, Space):
         start = partial(start_import, self._session, name, sources, options)
         is_edit = append_dim is not None or region is not None
         return Job(self._session, start(request_id()), start if is_edit else None)
+
+    def import_dataset(
+        self,
+        name: str,
+        sources: str | Sequence[str],
+        variables: str | Sequence[str] = (),
+        **options: Any,
+    ) -> Dataset:
+        """Has the nodes read every variable of some files, or those that are named, and waits.
+
+        Each becomes the array `NAME.VARIABLE`. The options are those of `import_files`.
+        """
+        import_dataset(self, name, sources, names(variables), options)
+        return self.dataset(name)
 
     def generate(
         self,

@@ -5,8 +5,8 @@ from __future__ import annotations
 import math
 import os
 import re
-from collections.abc import Callable, Mapping
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from functools import cached_property
 from typing import TYPE_CHECKING, Any, Concatenate, Literal, ParamSpec, TypeVar, overload
 
@@ -238,12 +238,8 @@ class Plan(Indexing, Moving, Lines, Naming, Elementwise, Scans, Windows, Integra
         if not self._operation:
             check_small(self.nbytes)
             return self.to_xarray().load()
-        job = self._submit()
-        try:
-            result = job.result()._labelled().load()
-        finally:
-            with suppress(HaloclineError), briefly():
-                job._discard()
+        with self._readable() as stored:
+            result = stored._labelled().load()
         result.name, result.encoding = self._source["name"], {}
         return result
 
@@ -304,13 +300,11 @@ class Plan(Indexing, Moving, Lines, Naming, Elementwise, Scans, Windows, Integra
 
     def to_zarr(self, path: str | os.PathLike[str], overwrite: bool = False) -> None:
         """Writes a Zarr v3 store on this machine. It appears only once it is complete."""
-        self._check_readable()
-        export_here(self._session, self._source, self._key(), path, "zarr", overwrite)
+        self._export(path, "zarr", overwrite)
 
     def to_netcdf(self, path: str | os.PathLike[str], overwrite: bool = False) -> None:
         """Writes a NetCDF file on this machine. It appears only once it is complete."""
-        self._check_readable()
-        export_here(self._session, self._source, self._key(), path, "netcdf", overwrite)
+        self._export(path, "netcdf", overwrite)
 
     def __getstate__(self) -> dict[str, Any]:
         # Pickling would thaw `attrs`, which would then take changes that no job sees.
@@ -433,6 +427,23 @@ class Plan(Indexing, Moving, Lines, Naming, Elementwise, Scans, Windows, Integra
 
         request = _graph.request(self._step) | {"request_id": request_id(), **options}
         return Job(self._session, self._session.call("POST", route("jobs"), request))
+
+    @contextmanager
+    def _readable(self) -> Iterator[Plan]:
+        """Itself if it only selects. Otherwise its result, which is purged afterwards."""
+        if not self._operation:
+            yield self
+            return
+        job = self._submit()
+        try:
+            yield job.result()
+        finally:
+            with suppress(HaloclineError), briefly():
+                job._discard()
+
+    def _export(self, path: str | os.PathLike[str], form: str, overwrite: bool) -> None:
+        with self._readable() as stored:
+            export_here(self._session, {self._source["name"]: stored}, None, path, form, overwrite)
 
     def _check_readable(self) -> None:
         if op := self._operation:

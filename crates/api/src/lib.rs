@@ -32,6 +32,7 @@ use halocline_outside::Gateway;
 pub use halocline_protocol::model;
 use halocline_transport::Secrets;
 pub use present::node_url;
+pub use routes::contents::{listed, wanted};
 pub use server::serve;
 
 /// What every handler is given.

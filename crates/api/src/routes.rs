@@ -5,6 +5,7 @@ mod arrays;
 mod backups;
 mod browsers;
 mod cluster;
+pub mod contents;
 mod dates;
 mod edit;
 mod files;
@@ -109,6 +110,7 @@ pub fn router(api: Api) -> Router {
         .routes(routes!(inspect::bricks))
         .routes(routes!(inspect::explain))
         .routes(routes!(jobs::cancel))
+        .routes(routes!(contents::contents))
         .routes(routes!(files::import))
         .routes(routes!(files::export))
         .routes(routes!(backups::back_up))

@@ -8,8 +8,8 @@ use std::{
     },
 };
 
-use halocline_core::{Region, Result, Schema, Step, ensure, error};
-use halocline_formats::{NetcdfExport, ZarrExport};
+use halocline_core::{Labels, Region, Result, Schema, Step, ensure, error};
+use halocline_formats::{Collection, Member, NetcdfExport, ZarrExport};
 use parking_lot::RwLock;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use serde::Deserialize;
@@ -37,77 +37,111 @@ pub struct Destination {
     pub overwrite: bool,
 }
 
+/// Some cells of an array, and the name that an export gives them.
+#[derive(Clone)]
+pub struct Chosen {
+    name: String,
+    array: ArrayInfo,
+    /// Counted from the array's first.
+    pub cells: Schema,
+}
+
 impl Client {
-    /// The cells that some `isel` and `sel` steps take, counted from the array's first.
-    pub async fn selection(&self, array: &ArrayInfo, steps: Vec<Step>) -> Result<Schema> {
-        let mut chosen = Schema::from(&array.schema);
-        chosen.region = Region::of_shape(&array.schema.shape);
+    /// The cells that some `isel` and `sel` steps take.
+    pub async fn selection(
+        &self,
+        name: String,
+        array: ArrayInfo,
+        steps: Vec<Step>,
+    ) -> Result<Chosen> {
+        let mut cells = Schema::from(&array.schema);
+        cells.region = Region::of_shape(&array.schema.shape);
         if !steps.is_empty() {
-            let planned = self.select(array, steps).await?;
-            chosen.region = Region::from(&planned.source_box);
-            for (axis, dim) in chosen.dims.iter().enumerate() {
-                chosen.dropped |= u8::from(!planned.schema.dims.contains(dim)) << axis;
+            let planned = self.select(&array, steps).await?;
+            cells.region = Region::from(&planned.source_box);
+            for (axis, dim) in cells.dims.iter().enumerate() {
+                cells.dropped |= u8::from(!planned.schema.dims.contains(dim)) << axis;
             }
         }
-        Ok(chosen)
+        Ok(Chosen { name, array, cells })
     }
 
-    /// Exports a [selection](Client::selection), and tells `show` how many bytes are done.
+    /// Exports one [selection](Client::selection), or those of a dataset with its own labels. It
+    /// tells `show` how many bytes are done.
     ///
     /// Nothing appears at a path until it is complete. If the export fails, or its future is
     /// dropped, all that it has written there is removed at once.
     pub async fn export_to(
         &self,
-        array: &ArrayInfo,
-        chosen: Schema,
+        chosen: &[Chosen],
+        dataset: Option<Labels>,
         to: &Destination,
         show: impl Fn(u64) + Send + Sync + 'static,
     ) -> Result<()> {
-        let (whole, Destination { path, .. }) = (Region::of_shape(&array.schema.shape), to);
+        let Destination { path, .. } = to;
         if let Some(url) = path.to_str().filter(|text| text.contains("://")) {
-            to.check_for_nodes(chosen.region == whole && chosen.dropped == 0)?;
+            let ([Chosen { array, cells, .. }], None) = (chosen, &dataset) else {
+                let advice = "give a local path, or export each variable's array";
+                return Err(error!(Invalid, "nodes export one array at a time; {advice}"));
+            };
+            let whole = Region::of_shape(&array.schema.shape);
+            to.check_for_nodes(cells.region == whole && cells.dropped == 0)?;
             return self.export(array, url, show).await;
         }
-        let labels = self.exported_labels(array).await?.select(&whole, &chosen)?;
-        let (mut schema, tile) = (chosen.shown(), chosen.squeeze(&array.tile_shape));
-        schema.region = schema.region.plus(&chosen.squeeze(&array.schema.grid_origin));
+        let mut members = Vec::new();
+        for Chosen { name, array, cells } in chosen {
+            let whole = Region::of_shape(&array.schema.shape);
+            let labels = self.exported_labels(array).await?.select(&whole, cells)?;
+            let mut schema = cells.shown();
+            schema.region = schema.region.plus(&cells.squeeze(&array.schema.grid_origin));
+            members.push(Member { name: name.clone(), schema, labels });
+        }
+        let arrays = match (&members[..], dataset) {
+            ([Member { name, schema, labels }], None) => Collection::one(name, schema, labels),
+            (_, labels) => Collection::dataset(members, labels.unwrap_or_default())?,
+        };
         match to.format {
             ExportFormat::Zarr => {
-                let store = ZarrExport::create(path, &array.name, &schema, &labels, to.overwrite)?;
-                let parts = store.parts(&tile);
-                let draft = Draft::new(store, ZarrExport::write)?;
-                self.fill(&draft, array, chosen, parts, show).await?;
-                draft.finish(ZarrExport::finish)
+                let store = ZarrExport::create(path, arrays, to.overwrite)?;
+                let draft = self.fill(store, ZarrExport::parts, ZarrExport::write, chosen, show);
+                draft.await?.finish(ZarrExport::finish)
             }
             ExportFormat::Netcdf => {
-                let file = NetcdfExport::create(path, &array.name, &schema, &labels, to.overwrite)?;
-                let parts = file.parts(&tile);
-                let draft = Draft::new(file, NetcdfExport::write)?;
-                self.fill(&draft, array, chosen, parts, show).await?;
-                draft.finish(NetcdfExport::finish)
+                let file = NetcdfExport::create(path, arrays, to.overwrite)?;
+                let draft = self.fill(file, NetcdfExport::parts, NetcdfExport::write, chosen, show);
+                draft.await?.finish(NetcdfExport::finish)
             }
         }
     }
 
-    /// Downloads each part of the selection, and writes it to the draft.
+    /// Downloads each part of each selection, and writes it to some files.
     async fn fill<T: Send + Sync + 'static>(
         &self,
-        draft: &Draft<T>,
-        array: &ArrayInfo,
-        chosen: Schema,
-        parts: Vec<Region>,
+        files: T,
+        parts: fn(&T, usize, &[u64]) -> Vec<Region>,
+        write: Write<T>,
+        chosen: &[Chosen],
         show: impl Fn(u64) + Send + Sync + 'static,
-    ) -> Result<()> {
-        let parts = parts.iter().map(|part| chosen.stored(part)).collect();
-        let (writer, done) = (draft.0.clone(), AtomicU64::new(0));
-        let sink = move |part: &Region, cells: &[u8]| {
-            let part = Region::from_iter(chosen.squeeze(&part.minus(&chosen.region.start()).0));
-            writer.write(&part, cells)?;
-            let bytes = cells.len() as u64;
-            show(done.fetch_add(bytes, Relaxed) + bytes);
-            Ok(())
-        };
-        self.download(array, parts, sink).await
+    ) -> Result<Draft<T>> {
+        let mut all_parts = Vec::new();
+        for (nth, Chosen { array, cells, .. }) in chosen.iter().enumerate() {
+            let own = parts(&files, nth, &cells.squeeze(&array.tile_shape));
+            all_parts.push(Vec::from_iter(own.iter().map(|part| cells.stored(part))));
+        }
+        let (draft, progress) = (Draft::new(files, write)?, Arc::new((show, AtomicU64::new(0))));
+        for (nth, parts) in all_parts.into_iter().enumerate() {
+            let (writer, progress, all) =
+                (draft.0.clone(), progress.clone(), chosen[nth].cells.clone());
+            let sink = move |part: &Region, cells: &[u8]| {
+                let part = Region::from_iter(all.squeeze(&part.minus(&all.region.start()).0));
+                writer.write(nth, &part, cells)?;
+                let ((show, done), bytes) = (&*progress, cells.len() as u64);
+                show(done.fetch_add(bytes, Relaxed) + bytes);
+                Ok(())
+            };
+            self.download(&chosen[nth].array, parts, sink).await?;
+        }
+        Ok(draft)
     }
 }
 
@@ -133,7 +167,7 @@ impl Destination {
 /// removes its files, even though tasks that were cancelled may still hold the [`Writer`].
 struct Draft<T>(Arc<Writer<T>>);
 
-type Write<T> = fn(&T, &Region, &[u8]) -> Result<()>;
+type Write<T> = fn(&T, usize, &Region, &[u8]) -> Result<()>;
 
 struct Writer<T> {
     files: RwLock<Option<T>>,
@@ -163,9 +197,9 @@ impl<T> Drop for Draft<T> {
 }
 
 impl<T: Send + Sync> Writer<T> {
-    fn write(&self, part: &Region, cells: &[u8]) -> Result<()> {
+    fn write(&self, nth: usize, part: &Region, cells: &[u8]) -> Result<()> {
         let files = self.files.read();
         let files = files.as_ref().ok_or_else(|| error!(Gone, "the export was abandoned"))?;
-        self.threads.install(|| (self.write)(files, part, cells))
+        self.threads.install(|| (self.write)(files, nth, part, cells))
     }
 }

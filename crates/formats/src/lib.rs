@@ -2,8 +2,9 @@
 //!
 //! - A [`Source`] reads one variable of NetCDF files or Zarr stores, decoded by the CF conventions.
 //!   A [`Survey`] and a [`Reader`] do the same in steps, for any [`files::Files`].
-//! - A [`ZarrExport`] writes an array as a Zarr v3 store, and a [`ZarrView`] serves it as one.
-//! - A [`NetcdfExport`] writes one as a NetCDF file.
+//! - [`Contents`] lists the variables of such files, for the import of a whole dataset.
+//! - A [`ZarrExport`] writes arrays as a Zarr v3 store, and a [`ZarrView`] serves an array as one.
+//! - A [`NetcdfExport`] writes them as a NetCDF file.
 //! - A [`Labelled`] array finds the place for cells that are appended to it, or replace some.
 //! - [`locate`] turns labels into indices.
 
@@ -26,9 +27,12 @@ pub use integrity::ExportedGrid;
 pub use integrity::{FileSums, records::of as records};
 pub use locate::locate;
 pub use numbers::{cast, common_type};
+pub use read::{Contents, Listed, Wanted};
 pub use series::room::INCOMPLETE;
 pub use series::{
     Appended, Header, LEFT_OUT, Labelled, LaterMeanings, Pass, Question, Reader, Series, Source,
     Survey,
 };
-pub use write::{NetcdfExport, ZarrExport, ZarrFile, ZarrItem, ZarrStore, ZarrView, save_png};
+pub use write::{
+    Collection, Member, NetcdfExport, ZarrExport, ZarrFile, ZarrItem, ZarrStore, ZarrView, save_png,
+};

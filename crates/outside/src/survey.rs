@@ -10,7 +10,7 @@ use futures::{StreamExt, join};
 use halocline_core::{Result, ensure};
 use halocline_engine::Engine;
 use halocline_formats::{
-    Question, Survey,
+    Contents, Question, Survey, Wanted,
     files::{Listing, is_pattern},
 };
 
@@ -32,13 +32,30 @@ impl Gateway {
         sources: &[String],
         question: Question,
     ) -> Result<Survey> {
+        let lists = self.lists(engine, user, sources).await;
+        self.blocking(move |gateway| Survey::of(&gateway.files(), merge(lists)?, question)).await
+    }
+
+    /// The variables of the files that some URLs or patterns name.
+    pub async fn contents(
+        &self,
+        engine: &Engine,
+        user: &str,
+        sources: &[String],
+        wanted: Wanted,
+    ) -> Result<Contents> {
+        let lists = self.lists(engine, user, sources).await;
+        self.blocking(move |gateway| Contents::of(&gateway.files(), merge(lists)?, wanted)).await
+    }
+
+    /// What this node finds, and for a pattern what others do.
+    async fn lists(&self, engine: &Engine, user: &str, sources: &[String]) -> Vec<Result<Bytes>> {
         let sources: Vec<PathBuf> = sources.iter().map(Into::into).collect();
         let others = if sources.iter().any(|source| is_pattern(source)) { OTHERS } else { 0 };
         let chores: Vec<_> = (0..others).map(|_| Work::List(sources.clone()).into()).collect();
         let others = engine.ingest().share_out_to_others(user, chores.into_iter());
         let (own, others) = join!(self.list(sources), others.collect::<Vec<_>>());
-        let lists: Vec<_> = [own].into_iter().chain(others).collect();
-        self.blocking(move |gateway| Survey::of(&gateway.files(), merge(lists)?, question)).await
+        [own].into_iter().chain(others).collect()
     }
 
     /// What this node finds, compressed.

@@ -27,7 +27,7 @@ pub use backups::{Backup, NewBackup, RestoreBackup};
 pub use cluster::{
     DeadNode, FailedDisk, Health, Node, NodeId, Outlook, Phase, Racks, Status, Suspicion,
 };
-pub use files::{Export, NewExport, NewImport};
+pub use files::{Contents, ContentsRequest, Export, FileVariable, NewExport, NewImport};
 pub use hardware::{DiskTest, NodeTiming, NodeUsage};
 pub use inspect::{Bricks, Explanation, NodeTime, Span};
 pub use jobs::{

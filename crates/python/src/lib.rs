@@ -11,7 +11,7 @@ use halocline_client::{Destination, ExportFormat, retry_conflicts};
 use halocline_core::{Canvas, Packing, Region, Result, Step, ensure, error};
 use halocline_protocol::{
     Tiler,
-    model::{ArrayInfo, Job, Part, Ranges},
+    model::{ArrayInfo, Job, Labels, Part, Ranges},
 };
 use pyo3::{buffer::PyBuffer, exceptions::PyValueError, prelude::*, types::PyBytes};
 use serde::{Deserialize, de::DeserializeOwned};
@@ -60,8 +60,9 @@ struct SendPart {
 
 #[derive(Deserialize)]
 struct Export {
-    array: ArrayInfo,
-    steps: Vec<Step>,
+    /// The name in the file, the array and the selections of each variable.
+    variables: Vec<(String, ArrayInfo, Vec<Step>)>,
+    dataset: Option<Labels>,
     format: ExportFormat,
     overwrite: bool,
 }
@@ -143,13 +144,17 @@ impl Client {
         Ok(record(&wait(py, self.client.finish_upload(job, hashes))?))
     }
 
-    /// Exports a selection to a path on this machine, or has the nodes export to a URL.
+    /// Exports selections to a path on this machine, or has the nodes export to a URL.
     fn export(&self, py: Python<'_>, request: &[u8], path: PathBuf) -> PyResult<()> {
         wait(py, async {
-            let Export { array, steps, format, overwrite } = parse(request)?;
-            let chosen = self.client.selection(&array, steps).await?;
-            let to = Destination { path, format, overwrite };
-            self.client.export_to(&array, chosen, &to, |_| {}).await
+            let Export { variables, dataset, format, overwrite } = parse(request)?;
+            let mut chosen = Vec::new();
+            for (name, array, steps) in variables {
+                chosen.push(self.client.selection(name, array, steps).await?);
+            }
+            let (to, dataset) =
+                (Destination { path, format, overwrite }, dataset.map(Labels::try_into));
+            self.client.export_to(&chosen, dataset.transpose()?, &to, |_| {}).await
         })
     }
 }

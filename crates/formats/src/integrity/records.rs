@@ -23,9 +23,11 @@ pub fn of(attrs: &Attrs) -> Attrs {
 }
 
 /// The records of an array with these attributes. What dangles is taken out of its `filed` labels.
-pub fn for_export(attrs: &Attrs, filed: &mut Labels) -> Attrs {
+/// The file has the `others` too.
+pub fn for_export(attrs: &Attrs, filed: &mut Labels, others: &[String]) -> Attrs {
     let names: Vec<_> = filed.coords.iter().map(|coord| coord.name.clone()).collect();
-    let is_there = |word: &str| names.iter().any(|name| name == word.trim_end_matches(':'));
+    let is_there =
+        |word: &str| names.iter().chain(others).any(|name| name == word.trim_end_matches(':'));
     let mut dangling = Attrs::new();
     for (owner, attrs) in owners(filed) {
         for name in DESCRIBERS {

@@ -70,7 +70,7 @@ pub fn open(file: Arc<dyn Blob>) -> Result<Dataset> {
     netcdf::check_length(file.size(), end)?;
     let front = front(&*file, &parsed, root)?;
     let uncounted = uncounted_records(&*file, root)?;
-    if root.attributes.is_empty()
+    if (root.attributes.is_empty() || records::decode(&front).is_some())
         && root.dimensions.iter().all(|dim| !dim.is_unlimited)
         && let Some(last) = root.variables.last()
     {

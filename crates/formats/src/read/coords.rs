@@ -45,6 +45,12 @@ pub fn labels(
         |coord: &&Variable| room::fits(bytes(coord), coords.iter().map(|other| bytes(other)));
     let (kept, left_out): (Vec<_>, Vec<_>) = coords.iter().copied().partition(fits);
     let mut attrs = cf::decoded_attrs(&variable.attrs);
+    // CF gives bounds the units of their coordinate, which may differ from file to file.
+    for (name, value) in roles::bounded(dataset, variable).into_iter().flat_map(|it| &it.attrs) {
+        if ["units", "calendar"].contains(&name.as_str()) {
+            attrs.entry(name).or_insert_with(|| value.clone());
+        }
+    }
     left_out.iter().for_each(|coord| room::note_left_out(&mut attrs, coord.name()));
     let (mut coords, mut masked): (Vec<_>, Vec<_>) =
         kept.into_iter().map(|coord| read(dataset, coord, ranges)).collect::<Result<_>>()?;
@@ -103,7 +109,7 @@ fn dates_along(
 }
 
 /// A variable as a coordinate, and the number of its cells that a valid range masked.
-fn read(dataset: &Dataset, coord: &Variable, ranges: Ranges) -> Result<(Coord, u64)> {
+pub fn read(dataset: &Dataset, coord: &Variable, ranges: Ranges) -> Result<(Coord, u64)> {
     let mut values = values(dataset, coord, ranges).map_err(about(coord))?;
     let mut masked = 0;
     if let CoordValues::Numbers(dtype, bytes) = &mut values {

@@ -4,6 +4,7 @@ mod chunk_index;
 mod classic;
 mod codecs;
 mod consolidated;
+mod contents;
 mod coords;
 mod dataset;
 mod edges;
@@ -38,6 +39,7 @@ use std::{
     sync::Arc,
 };
 
+pub use contents::{Contents, Listed, Wanted};
 pub use finished::Waivers;
 use halocline_core::{DType, Digest, Error, Labels, Packing, Region, Result, Schema, error};
 pub use left_out::hash_of_kept;

@@ -43,7 +43,7 @@ pub fn choose<'a>(
         let [only] = choices[..] else {
             return Err(error!(
                 Invalid,
-                "choose one of its variables with --variable: {}",
+                "import it whole with --dataset, or choose one of its variables with --variable: {}",
                 list(choices)
             ));
         };
@@ -115,6 +115,14 @@ pub fn coordinates<'a>(dataset: &'a Dataset, of: &Variable) -> Result<Vec<&'a Va
         }
     }
     Ok(coords)
+}
+
+/// The coordinate whose bounds a variable holds, if it holds any.
+pub fn bounded<'a>(dataset: &'a Dataset, bounds: &Variable) -> Option<&'a Variable> {
+    dataset.variables.iter().find(|coord| {
+        let named = |attr| named(coord.group(), &coord.attrs, attr);
+        named("bounds").chain(named("climatology")).any(|path| path == bounds.path)
+    })
 }
 
 /// As in xarray, what any variable of a group calls a coordinate is one for all of them. Only the

@@ -1,19 +1,20 @@
-//! An array written to a Zarr store that appears whole or not at all.
+//! Arrays written to a Zarr store that appears whole or not at all.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     fs::{self, File},
     io::{self, Write},
     path::Path,
 };
 
-use halocline_core::{Labels, Region, Result, Schema, ensure};
+use halocline_core::{Attrs, Region, Result, ensure};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use super::{
-    ZarrStore,
+    Collection, Member, ZarrStore,
     draft::{Draft, Kind, parent},
+    group::root,
 };
 use crate::FileSums;
 
@@ -26,48 +27,54 @@ const STORE: Kind = Kind {
 /// A Zarr v3 store being written in a hidden folder beside its path. Dropping it removes the folder.
 pub struct ZarrExport {
     draft: Draft,
-    store: ZarrStore,
-    /// The files of cells that have been written, by their indices.
-    written: Mutex<HashMap<Vec<u64>, FileSums>>,
+    attrs: Attrs,
+    members: Vec<(ZarrStore, Written)>,
 }
+
+/// The files of an array's cells that have been written, by their indices.
+type Written = Mutex<HashMap<Vec<u64>, FileSums>>;
 
 impl ZarrExport {
     /// Starts a store. With `overwrite`, it will replace a Zarr store at `path`, and nothing else.
-    pub fn create(
-        path: &Path,
-        name: &str,
-        schema: &Schema,
-        labels: &Labels,
-        overwrite: bool,
-    ) -> Result<Self> {
+    pub fn create(path: &Path, arrays: Collection, overwrite: bool) -> Result<Self> {
         let draft = Draft::new(path, STORE, overwrite)?;
-        let store = ZarrStore::new(name, schema, labels)?;
-        Ok(Self { draft, store, written: Mutex::default() })
+        let members = arrays.members.iter().map(|Member { name, schema, labels }| {
+            Ok((ZarrStore::among(name, schema, (labels, &arrays.beside))?, Written::default()))
+        });
+        Ok(Self { draft, members: members.collect::<Result<_>>()?, attrs: arrays.attrs })
     }
 
-    /// The regions to write, counted from 0. See [`ZarrStore::parts`].
-    pub fn parts(&self, tile: &[u64]) -> Vec<Region> {
-        self.store.parts(tile)
+    /// The regions to write of the `nth` array, counted from 0. See [`ZarrStore::parts`].
+    pub fn parts(&self, nth: usize, tile: &[u64]) -> Vec<Region> {
+        self.members[nth].0.parts(tile)
     }
 
     /// Compresses and writes one of [`Self::parts`], once. Many threads may write at a time.
-    pub fn write(&self, part: &Region, cells: &[u8]) -> Result<()> {
-        self.store.files(part).collect::<Vec<_>>().par_iter().try_for_each(|index| {
-            let is_due = !self.written.lock().contains_key(index);
+    pub fn write(&self, nth: usize, part: &Region, cells: &[u8]) -> Result<()> {
+        let (store, written) = &self.members[nth];
+        store.files(part).collect::<Vec<_>>().par_iter().try_for_each(|index| {
+            let is_due = !written.lock().contains_key(index);
             ensure!(is_due, Invalid, "{:?} is no part of the export that is still due", part.0);
-            let file = self.store.encode(index, (part, cells))?;
+            let file = store.encode(index, (part, cells))?;
             put(&self.draft, &file.key, &file.bytes)?;
-            self.written.lock().insert(index.clone(), file.sums);
+            written.lock().insert(index.clone(), file.sums);
             Ok(())
         })
     }
 
     /// Makes the store durable and moves it to its path. Every part must have been written.
     pub fn finish(self) -> Result<()> {
-        let Self { draft, store, written } = self;
-        for (key, bytes) in store.description(&written.into_inner())? {
-            put(&draft, &key, &bytes)?;
+        let Self { draft, attrs, mut members } = self;
+        // The arrays share their coordinates.
+        let mut done = HashSet::new();
+        for (store, written) in &mut members {
+            let files = store.own_description(written.get_mut())?;
+            for (key, bytes) in files.into_iter().filter(|it| done.insert(it.0.clone())) {
+                put(&draft, &key, &bytes)?;
+            }
         }
+        let (key, bytes) = root(members.iter().map(|it| &it.0.group), &attrs);
+        put(&draft, &key, &bytes)?;
         draft.write(|| sync_folders(&draft.place()))?;
         draft.publish()
     }

@@ -6,7 +6,7 @@ use halocline_core::{
 };
 use serde_json::{Map, Value, json};
 
-use super::names::filed;
+use super::{collection::Beside, names::filed};
 use crate::{
     grid,
     integrity::{Checksum, FileSums, Manifest},
@@ -98,12 +98,12 @@ impl Group {
     pub fn new(
         name: &str,
         schema: &Schema,
-        labels: &Labels,
+        (labels, beside): (&Labels, &Beside),
         chunks: Vec<u64>,
         codecs: Value,
     ) -> Result<Self> {
         check_name(name)?;
-        let (schema, labels, records) = filed(name, schema, labels);
+        let (schema, labels, records) = filed(name, schema, labels, beside);
         let mut coords = Vec::new();
         for coord in labels.coords {
             let region = Region::of_shape(&coord.project(&schema, &schema.region)?.shape());
@@ -138,8 +138,8 @@ impl Group {
     }
 
     /// Every file of an export but those of the array's cells, whose checksums are `files`. The
-    /// coordinates get checksums too. The root's metadata is last.
-    pub fn into_export(mut self, files: &[FileSums]) -> Vec<(String, Bytes)> {
+    /// coordinates get checksums too. The root's metadata is left to [`root`].
+    pub fn export(&mut self, files: &[FileSums]) -> Vec<(String, Bytes)> {
         let (mut all, mut coordinates) = (Vec::new(), Vec::new());
         for (node, values) in &mut self.coords {
             node.metadata["codecs"] = json!([node.metadata["codecs"][0], checksum_codec()]);
@@ -159,14 +159,13 @@ impl Group {
         all.extend(
             self.nodes().map(|node| (node.metadata_key(), node.metadata.to_string().into())),
         );
-        all.push(("zarr.json".to_owned(), self.root().to_string().into()));
         all
     }
 
     /// A metadata document, or a chunk of a coordinate.
     pub fn get(&self, key: &str) -> Option<Bytes> {
         if key == "zarr.json" {
-            return Some(self.root().to_string().into());
+            return Some(root([self], &Attrs::new()).1);
         }
         if let Some(node) = self.nodes().find(|node| node.metadata_key() == key) {
             return Some(node.metadata.to_string().into());
@@ -178,18 +177,20 @@ impl Group {
     fn nodes(&self) -> impl Iterator<Item = &Node> {
         self.coords.iter().map(|(node, _)| node).chain([&self.array])
     }
+}
 
-    /// HTTP cannot list a folder, so the root carries every array's metadata.
-    fn root(&self) -> Value {
-        let nodes: Map<_, _> =
-            self.nodes().map(|node| (node.name.clone(), node.metadata.clone())).collect();
-        json!({
-            "zarr_format": 3,
-            "node_type": "group",
-            "attributes": {},
-            "consolidated_metadata": {"kind": "inline", "must_understand": false, "metadata": nodes},
-        })
-    }
+/// The key and the bytes of a store's own metadata. HTTP cannot list a folder, so it carries every
+/// array's too.
+pub fn root<'a>(groups: impl IntoIterator<Item = &'a Group>, attrs: &Attrs) -> (String, Bytes) {
+    let nodes = groups.into_iter().flat_map(Group::nodes);
+    let nodes: Map<_, _> = nodes.map(|node| (node.name.clone(), node.metadata.clone())).collect();
+    let root = json!({
+        "zarr_format": 3,
+        "node_type": "group",
+        "attributes": attrs,
+        "consolidated_metadata": {"kind": "inline", "must_understand": false, "metadata": nodes},
+    });
+    ("zarr.json".to_owned(), root.to_string().into())
 }
 
 /// An array's `zarr.json`. With no `dtype`, it holds text.

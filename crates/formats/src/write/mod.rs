@@ -1,5 +1,6 @@
 //! Arrays as Zarr v3 groups and NetCDF files that xarray opens.
 
+mod collection;
 mod draft;
 mod export;
 mod group;
@@ -9,6 +10,7 @@ mod picture;
 mod store;
 mod view;
 
+pub use collection::{Collection, Member};
 pub use export::ZarrExport;
 pub use netcdf::NetcdfExport;
 pub use picture::save_png;

@@ -4,13 +4,19 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use halocline_core::{Attrs, Coord, Labels, Schema, check_name};
 
+use super::collection::Beside;
 use crate::cf::{portable, shield_missing_times, strip_encoding};
 use crate::integrity::{ExportedGrid, records};
 
 /// The array as a file describes it: with names that fit, no attribute that a reader would decode
 /// the values by again, times that every reader takes alike, and a `coordinates` attribute.
 /// The last is its [`records`].
-pub fn filed(array: &str, schema: &Schema, labels: &Labels) -> (Schema, Labels, Attrs) {
+pub fn filed(
+    array: &str,
+    schema: &Schema,
+    labels: &Labels,
+    beside: &Beside,
+) -> (Schema, Labels, Attrs) {
     let renames = renames(array, schema, labels);
     let rename = |name: &String| renames.get(name).unwrap_or(name).clone();
     let coords = labels.coords.iter().map(|coord| Coord {
@@ -23,9 +29,10 @@ pub fn filed(array: &str, schema: &Schema, labels: &Labels) -> (Schema, Labels, 
         attrs: strip_encoding(&labels.attrs),
         coords: coords.map(portable).map(shield_missing_times).collect(),
     };
-    let mut records = records::for_export(&labels.attrs, &mut filed);
+    let mut records = records::for_export(&labels.attrs, &mut filed, &beside.names);
     records.extend([ExportedGrid::record(schema)]);
     let unindexed = filed.coords.iter().filter(|coord| !coord.dims.contains(&coord.name));
+    let unindexed = unindexed.filter(|coord| !beside.scalars.contains(&coord.name));
     let unindexed: Vec<&str> = unindexed.map(|coord| &*coord.name).collect();
     if !unindexed.is_empty() {
         filed.attrs.insert("coordinates".into(), unindexed.join(" ").into());

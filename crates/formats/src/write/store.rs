@@ -3,14 +3,17 @@
 use std::{borrow::Cow, collections::HashMap, fmt::Display, sync::Arc};
 
 use bytes::Bytes;
-use halocline_core::{Error, Labels, Region, Result, Schema, ensure, error, limits};
+use halocline_core::{Attrs, Error, Labels, Region, Result, Schema, ensure, error, limits};
 use serde_json::{Value, json};
 use zarrs::{
     array::{Array, ArrayToBytesCodecTraits, CodecOptions},
     storage::store::MemoryStore,
 };
 
-use super::group::{Group, checksum_codec, plain_codec};
+use super::{
+    collection::Beside,
+    group::{Group, checksum_codec, plain_codec, root},
+};
 use crate::{FileSums, grid};
 
 /// Smaller chunks share a file.
@@ -24,7 +27,7 @@ const JOINED_CHUNK_BYTES: u64 = 64 << 10;
 
 /// An array and its coordinates as keys and bytes, which are the same whenever they are made.
 pub struct ZarrStore {
-    group: Group,
+    pub(super) group: Group,
     /// Lends its codecs, and stores nothing.
     encoder: Array<MemoryStore>,
     cell_bytes: usize,
@@ -43,6 +46,11 @@ pub struct ZarrFile {
 impl ZarrStore {
     /// Describes an array. The files of its cells do not depend on its labels.
     pub fn new(name: &str, schema: &Schema, labels: &Labels) -> Result<Self> {
+        Self::among(name, schema, (labels, &Beside::default()))
+    }
+
+    /// The same, in a store that has other variables.
+    pub(super) fn among(name: &str, schema: &Schema, labels: (&Labels, &Beside)) -> Result<Self> {
         let (files, codecs) = encoding(schema);
         let group = Group::new(name, schema, labels, files, codecs)?;
         let metadata = serde_json::from_value(group.array.metadata.clone()).map_err(unfit)?;
@@ -107,14 +115,24 @@ impl ZarrStore {
     /// Every other file, in the order to write them: coordinates, manifests, and last the metadata.
     /// It is refused unless `written` has the checksum of every file of cells, by its index.
     pub fn description(
-        self,
+        mut self,
+        written: &HashMap<Vec<u64>, FileSums>,
+    ) -> Result<Vec<(String, Bytes)>> {
+        let mut files = self.own_description(written)?;
+        files.push(root([&self.group], &Attrs::new()));
+        Ok(files)
+    }
+
+    /// Those, less the root's metadata.
+    pub(super) fn own_description(
+        &mut self,
         written: &HashMap<Vec<u64>, FileSums>,
     ) -> Result<Vec<(String, Bytes)>> {
         let all = self.group.array.indices();
         let files: Vec<_> = all.points().filter_map(|index| written.get(&index).copied()).collect();
         let left = all.cells() - files.len() as u64;
         ensure!(left == 0, Invalid, "{left} files of the export are unwritten");
-        Ok(self.group.into_export(&files))
+        Ok(self.group.export(&files))
     }
 }
 

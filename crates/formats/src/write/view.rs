@@ -4,7 +4,10 @@ use bytes::Bytes;
 use halocline_core::{Labels, Region, Result, Schema};
 use serde_json::json;
 
-use super::group::{Group, plain_codec};
+use super::{
+    collection::Beside,
+    group::{Group, plain_codec},
+};
 use crate::grid;
 
 /// Enough that a request is worth its round trip, and little enough to fetch for one cell.
@@ -31,6 +34,7 @@ impl ZarrView {
         let (shape, size) = (schema.region.shape(), schema.dtype.size());
         let divided = grid::divide(&grid::clip(&schema.chunks, &shape), size, CHUNK_BYTES);
         let chunks = grid::clip(&grid::join(&divided, &shape, size, CHUNK_BYTES), &shape);
+        let labels = (labels, &Beside::default());
         let group = Group::new(name, schema, labels, chunks, json!([plain_codec()]))?;
         Ok(Self { group, cell_bytes: size })
     }

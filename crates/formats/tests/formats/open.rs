@@ -3,7 +3,7 @@
 use std::{fs, os::unix::fs::PermissionsExt};
 
 use halocline_core::{DType, Labels, Schema};
-use halocline_formats::{NetcdfExport, Source};
+use halocline_formats::{Collection, NetcdfExport, Source};
 
 #[test]
 #[should_panic(expected = "it changed during the import")]
@@ -11,8 +11,10 @@ fn an_import_outlasts_a_change_of_permissions() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("a.nc");
     let schema = Schema::new(vec!["x".into()], DType::Int8, &[4], vec![4]).unwrap();
-    let file = NetcdfExport::create(&path, "v", &schema, &Labels::default(), false).unwrap();
-    file.write(&schema.region, &[1; 4]).unwrap();
+    let file =
+        NetcdfExport::create(&path, Collection::one("v", &schema, &Labels::default()), false)
+            .unwrap();
+    file.write(0, &schema.region, &[1; 4]).unwrap();
     file.finish().unwrap();
 
     let source = Source::open(&path, None).unwrap();

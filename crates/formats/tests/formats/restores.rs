@@ -3,7 +3,7 @@
 use std::fs;
 
 use halocline_core::{DType, Labels, Schema};
-use halocline_formats::{NetcdfExport, Source};
+use halocline_formats::{Collection, NetcdfExport, Source};
 use serde_json::json;
 
 use crate::{bytes, coord, numbers, texts};
@@ -15,8 +15,9 @@ fn export(first: f32, has_times: bool) -> Vec<u8> {
     let schema = Schema::new(texts(&["time"]), DType::Float32, &[3], vec![3]).unwrap();
     let time = coord("time", &["time"], numbers(DType::Float32, &cells), json!({"units": "s"}));
     let labels = Labels { coords: Vec::from_iter(has_times.then_some(time)), ..Labels::default() };
-    let export = NetcdfExport::create(&path, "sst", &schema, &labels, false).unwrap();
-    export.write(&schema.region, &bytes(&cells)).unwrap();
+    let export =
+        NetcdfExport::create(&path, Collection::one("sst", &schema, &labels), false).unwrap();
+    export.write(0, &schema.region, &bytes(&cells)).unwrap();
     export.finish().unwrap();
     fs::read(path).unwrap()
 }

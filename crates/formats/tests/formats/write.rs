@@ -3,7 +3,7 @@
 use std::{fs, path::Path, thread};
 
 use halocline_core::{CoordValues, DType, Labels, Region, Result, Schema, limits};
-use halocline_formats::{ExportedGrid, Source, ZarrExport, ZarrItem, ZarrView};
+use halocline_formats::{Collection, ExportedGrid, Source, ZarrExport, ZarrItem, ZarrView};
 use serde_json::{Value, json};
 use tempfile::tempdir;
 
@@ -28,8 +28,11 @@ fn export(
     labels: &Labels,
     overwrite: bool,
 ) -> Result<()> {
-    let export = ZarrExport::create(path, name, schema, labels, overwrite)?;
-    export.parts(&[4; 8]).iter().try_for_each(|part| export.write(part, &cells(schema, part)))?;
+    let export = ZarrExport::create(path, Collection::one(name, schema, labels), overwrite)?;
+    export
+        .parts(0, &[4; 8])
+        .iter()
+        .try_for_each(|part| export.write(0, part, &cells(schema, part)))?;
     export.finish()
 }
 
@@ -82,9 +85,12 @@ fn chunks_are_kept_unless_they_would_swamp_a_shard() {
 #[test]
 fn parts_cover_the_array_and_fit_in_a_read() {
     let (folder, schema) = (tempdir().unwrap(), schema([20_001, 9_999], [10_000, 10_000]));
-    let export =
-        ZarrExport::create(&folder.path().join("o"), "a", &schema, &Labels::default(), false);
-    let parts = export.unwrap().parts(&[1; 8]);
+    let export = ZarrExport::create(
+        &folder.path().join("o"),
+        Collection::one("a", &schema, &Labels::default()),
+        false,
+    );
+    let parts = export.unwrap().parts(0, &[1; 8]);
     assert!(parts.iter().all(|part| part.cells() * 4 <= limits::READ_BYTES));
     assert_eq!(parts.iter().map(Region::cells).sum::<u64>(), schema.region.cells());
 }
@@ -94,8 +100,9 @@ fn an_unfinished_export_leaves_nothing_and_replaces_nothing() {
     let (folder, schema) = (tempdir().unwrap(), schema([2, 3], [2, 3]));
     let path = folder.path().join("out.zarr");
     export(&path, "old", &schema, &labels(), false).unwrap();
-    let unfinished = ZarrExport::create(&path, "new", &schema, &labels(), true).unwrap();
-    assert_refused(unfinished.write(&unfinished.parts(&[1; 8])[0], &[0]), &["no part"]);
+    let unfinished =
+        ZarrExport::create(&path, Collection::one("new", &schema, &labels()), true).unwrap();
+    assert_refused(unfinished.write(0, &unfinished.parts(0, &[1; 8])[0], &[0]), &["no part"]);
     assert_refused(unfinished.finish(), &["unwritten"]);
     assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
     assert_eq!(read_all(&path, Some("old")), Ok(bytes(&[0, 1, 2, 3, 4, 5])));

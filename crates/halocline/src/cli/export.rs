@@ -7,11 +7,12 @@ use halocline_formats::NetcdfExport;
 use serde_json::json;
 
 use super::{
+    datasets,
     selection::Selection,
     values::{self, Named},
 };
 use crate::{
-    client::{Client, Destination, ExportFormat},
+    client::{Client, Dataset, Destination, ExportFormat},
     interrupt::Interrupt,
     model::ArrayInfo,
     output::{Output, Unit, size},
@@ -25,7 +26,7 @@ const OTHER_ENDINGS: [&str; 22] = [
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// NAME, or NAME@VERSION
+    /// An array or a dataset: NAME, or NAME@VERSION
     array: Named,
     /// The store or file to make. Nothing appears there until it is complete. The nodes write a
     /// file:// or s3:// URL
@@ -61,11 +62,16 @@ impl Arguments {
         };
         let array = array.open(client).await?;
         let ArrayInfo { name, version, .. } = &array;
-        let chosen = client.selection(&array, steps).await?;
-        let bytes = chosen.bytes();
+        let (chosen, dataset) = if Dataset::is_record(&array) {
+            let Dataset { variables, labels } = client.dataset(&array).await?;
+            (datasets::select(client, variables, &steps).await?, Some(labels))
+        } else {
+            (vec![client.selection(name.clone(), array.clone(), steps).await?], None)
+        };
+        let bytes = chosen.iter().map(|it| it.cells.bytes()).sum();
         let bar = out.bar(Unit::Bytes, format!("exporting {name}"), bytes);
         let (to, shown) = (Destination { path: path.clone(), format, overwrite }, bar.clone());
-        let export = client.export_to(&array, chosen, &to, move |done| shown.set_position(done));
+        let export = client.export_to(&chosen, dataset, &to, move |done| shown.set_position(done));
         let ended = Interrupt::catch()?.or(export).await;
         if values::url(&path).is_some() {
             let advice = || format!("the store is not whole; export {name}@{version} to finish it");

@@ -14,7 +14,7 @@ use tokio::sync::Mutex;
 
 use super::{
     bookmark::{Bookmark, standing},
-    jobs, placing,
+    datasets, jobs, placing,
     space::Life,
     values::{self, Length},
 };
@@ -25,64 +25,84 @@ use crate::{
     output::{Output, Unit, complain, counted},
 };
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Arguments {
     /// Files, stores, or quoted patterns such as 'oisst/*.nc'. The nodes read file:// and s3:// URLs
     #[arg(required = true, value_name = "PATH")]
-    paths: Vec<PathBuf>,
+    pub(super) paths: Vec<PathBuf>,
     /// The name to commit to
-    name: String,
+    pub(super) name: String,
     /// The variable. Needed if there are several
     #[arg(long)]
-    variable: Option<String>,
+    pub(super) variable: Option<String>,
+    /// Take every variable, each as the array NAME.VARIABLE, with the bounds and global attributes
+    #[arg(long, conflicts_with = "variable")]
+    pub(super) dataset: bool,
+    /// As --dataset, but take only these variables
+    #[arg(long, value_name = "VARIABLE,...", value_delimiter = ',', conflicts_with = "variable")]
+    pub(super) variables: Vec<String>,
     /// The dimension along which several files are joined, in the order of its coordinate
     /// [default: the one that is time]
     #[arg(long, value_name = "DIM")]
-    concat_dim: Option<String>,
+    pub(super) concat_dim: Option<String>,
     /// Chunk lengths. A dimension that is left out keeps the file's
     #[arg(long, value_name = "DIM=N,...", value_delimiter = ',')]
-    chunks: Vec<Length>,
+    pub(super) chunks: Vec<Length>,
     /// Keep the cells outside valid_range, valid_min and valid_max, which otherwise become NaN
     #[arg(long)]
-    no_valid_range: bool,
+    pub(super) no_valid_range: bool,
     /// Join files, or write to an array, although their variables' names, units or levels differ,
     /// or some lack units or coordinates. Nothing is converted
     #[arg(long)]
-    assume_same: bool,
+    pub(super) assume_same: bool,
     /// The coordinates in which no two steps may all agree, or none. The array remembers them
     /// [default: the only time along the dimension]
     #[arg(long, value_name = "LABEL,...|none", value_delimiter = ',')]
-    key: Option<Vec<String>>,
+    pub(super) key: Option<Vec<String>>,
     /// Take files whose last steps were never written, though their writer may not have finished
     #[arg(long)]
-    allow_unwritten: bool,
+    pub(super) allow_unwritten: bool,
     /// Restore an export that has no hashes, though it may be a mix of several
     #[arg(long)]
-    unverified: bool,
+    pub(super) unverified: bool,
     /// Replace an imported or uploaded array
     #[arg(long, conflicts_with_all = ["append_dim", "region"])]
-    overwrite: bool,
+    pub(super) overwrite: bool,
     #[command(flatten)]
-    placing: placing::Arguments,
+    pub(super) placing: placing::Arguments,
     #[command(flatten)]
-    life: Life,
+    pub(super) life: Life,
     #[command(flatten)]
-    trust: super::jobs::Trust,
+    pub(super) trust: super::jobs::Trust,
 }
 
 impl Arguments {
     pub async fn run(self, client: &Client, out: Output) -> Result<()> {
         self.check_name()?;
-        let urls: Vec<_> =
-            self.paths.iter().filter_map(|it| values::url(it)).map(String::from).collect();
-        let Imported { job, masked, absent_chunks, bookmark } = match urls.len() {
-            0 => self.upload(client, out).await?,
-            count if count == self.paths.len() => self.on_nodes(urls, client, out).await?,
-            _ => bail!(
-                "give URLs, which the nodes read, or paths, which this machine reads; not both"
-            ),
+        if self.dataset || !self.variables.is_empty() {
+            return datasets::import(self, client, out).await;
+        }
+        self.import(client, out, true).await.map(drop)
+    }
+
+    /// The paths, if they are URLs.
+    pub(super) fn urls(&self) -> Result<Vec<String>> {
+        let urls =
+            Vec::from_iter(self.paths.iter().filter_map(|it| values::url(it)).map(String::from));
+        ensure!(
+            urls.is_empty() || urls.len() == self.paths.len(),
+            "give URLs, which the nodes read, or paths, which this machine reads; not both"
+        );
+        Ok(urls)
+    }
+
+    /// Imports one variable, and gives its committed job, which it may show too.
+    pub(super) async fn import(self, client: &Client, out: Output, shows: bool) -> Result<Job> {
+        let Imported { job, masked, absent_chunks, bookmark } = match self.urls()? {
+            urls if urls.is_empty() => self.upload(client, out).await?,
+            urls => self.on_nodes(urls, client, out).await?,
         };
-        let shown = jobs::conclude(&job, out);
+        let shown = if shows { jobs::conclude(&job, out) } else { Ok(()) };
         bookmark.iter().for_each(Bookmark::remove);
         shown?;
         let array = committed(&job)?;
@@ -106,7 +126,7 @@ impl Arguments {
                  import each as an array of its own, with --variable"
             ));
         }
-        Ok(())
+        Ok(job)
     }
 
     /// Where the name is forgotten, a shell's `*.nc` makes it the last file's, which would go unread.

@@ -61,7 +61,7 @@ pub struct Running {
     pub no_reuse: bool,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Trust {
     /// Share earlier tiles unread if they were written or checked so lately, as in 7d [default: the nodes' setting]
     #[arg(long, value_name = "TIME")]

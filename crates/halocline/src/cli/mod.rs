@@ -6,6 +6,7 @@ mod backups;
 mod bookmark;
 mod cluster;
 mod config;
+mod datasets;
 mod demo;
 mod explain;
 mod export;

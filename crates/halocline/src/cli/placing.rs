@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::{client::Placing, model::Where};
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[group(skip)]
 pub struct Arguments {
     /// Add the cells after the array's end on this dimension

@@ -56,7 +56,7 @@ pub enum Command {
     },
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Life {
     /// Remove the array this long after its commit, as in 90m or 7d, or never [default: the policy's]
     #[arg(long, value_name = "TIME")]

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::Where;
+use super::{Labels, Where};
 
 /// Starts a job that reads files where the nodes can see them.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -53,6 +53,50 @@ pub struct NewImport {
     /// Shares tiles unread if they were written or checked so lately, such as `7d`. Else as the nodes say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub trust_checks_within: Option<String>,
+}
+
+/// Asks which variables some files have.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ContentsRequest {
+    /// As for an import.
+    pub sources: Vec<String>,
+    /// Only these arrays. Else all.
+    #[serde(default)]
+    pub variables: Vec<String>,
+    /// As for an import.
+    pub concat_dim: Option<String>,
+    /// As for an import.
+    #[serde(default)]
+    pub allow_unwritten: bool,
+    /// As for an import.
+    #[serde(default)]
+    pub unverified: bool,
+}
+
+/// What the first of some files holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Contents {
+    /// Those that can be imported as arrays.
+    pub variables: Vec<FileVariable>,
+    /// The global attributes, and the scalar variables as coordinates.
+    pub labels: Labels,
+    /// The variables that can be neither.
+    pub left_out: Vec<String>,
+    /// The dimension along which the files follow one another, if they do.
+    pub concat_dim: Option<String>,
+}
+
+/// One variable of some files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FileVariable {
+    /// Its name in the files.
+    pub name: String,
+    /// Its dimensions in one file.
+    pub dims: Vec<String>,
+    /// The one file to read, if it does not lie along `concat_dim`.
+    #[schema(value_type = Option<String>)]
+    pub file: Option<std::path::PathBuf>,
 }
 
 /// Has the nodes write a version as a Zarr v3 store.

@@ -1,7 +1,7 @@
 //! The header of a classic NetCDF file, which says where each variable's big-endian cells lie.
 //!
-//! More programs read CDF-2 than CDF-5, which differs only in wider counts and more types. In both,
-//! the last variable may have any size.
+//! More programs read CDF-2 than CDF-5, which differs only in wider counts and more types. In
+//! CDF-2, only the last variable may have any size.
 
 use std::collections::HashSet;
 
@@ -88,16 +88,22 @@ pub struct Variable {
 
 /// The header of a file in which these variables follow it and a `gap` in order, each padded to four
 /// bytes.
-pub fn encode(dims: &[(String, u64)], variables: &[Variable], gap: usize) -> Result<Vec<u8>> {
+pub fn encode(
+    dims: &[(String, u64)],
+    globals: &[Attribute],
+    variables: &[Variable],
+    gap: usize,
+) -> Result<Vec<u8>> {
     check_distinct(dims.iter().map(|(name, _)| name))?;
     check_distinct(variables.iter().map(|variable| &variable.name))?;
-    let attributes = || variables.iter().flat_map(|variable| &variable.attributes);
+    let attributes = || variables.iter().flat_map(|variable| &variable.attributes).chain(globals);
     let mut kinds = variables.iter().map(|it| it.kind).chain(attributes().map(|it| it.kind));
-    let is_wide =
-        kinds.any(|kind| kind > Type::DOUBLE) || dims.iter().any(|&(_, len)| len >= 1 << 30);
+    let is_wide = kinds.any(|kind| kind > Type::DOUBLE)
+        || dims.iter().any(|&(_, len)| len >= 1 << 30)
+        || variables.iter().rev().skip(1).any(|it| it.bytes >= 1 << 31);
     let pass = |start| {
         let mut header = Header { bytes: Vec::new(), is_wide };
-        header.file(dims, variables, start).map(|()| header.bytes)
+        header.file(dims, globals, variables, start).map(|()| header.bytes)
     };
     // Offsets have a fixed width, so the first pass finds the length.
     pass((pass(0)?.len() + gap) as u64)
@@ -124,7 +130,13 @@ struct Header {
 }
 
 impl Header {
-    fn file(&mut self, dims: &[(String, u64)], variables: &[Variable], start: u64) -> Result<()> {
+    fn file(
+        &mut self,
+        dims: &[(String, u64)],
+        globals: &[Attribute],
+        variables: &[Variable],
+        start: u64,
+    ) -> Result<()> {
         self.bytes.extend(if self.is_wide { b"CDF\x05" } else { b"CDF\x02" });
         // No dimension is unlimited, so there are no records.
         self.count(0);
@@ -133,24 +145,29 @@ impl Header {
             self.name(name)?;
             self.count(*len);
         }
-        self.list(ATTRIBUTES, 0);
+        self.attributes(globals)?;
         self.list(VARIABLES, variables.len());
         let mut offset = start;
         for variable in variables {
             self.name(&variable.name)?;
             self.count(variable.dims.len() as u64);
             variable.dims.iter().for_each(|&dim| self.count(dim as u64));
-            self.list(ATTRIBUTES, variable.attributes.len());
-            for attribute in &variable.attributes {
-                self.name(&attribute.name)?;
-                self.bytes.extend(attribute.kind.0.to_be_bytes());
-                self.count(attribute.count as u64);
-                self.padded(&attribute.bytes);
-            }
+            self.attributes(&variable.attributes)?;
             self.bytes.extend(variable.kind.0.to_be_bytes());
             self.count(variable.bytes.next_multiple_of(4));
             self.bytes.extend(offset.to_be_bytes());
             offset += variable.bytes.next_multiple_of(4);
+        }
+        Ok(())
+    }
+
+    fn attributes(&mut self, attributes: &[Attribute]) -> Result<()> {
+        self.list(ATTRIBUTES, attributes.len());
+        for attribute in attributes {
+            self.name(&attribute.name)?;
+            self.bytes.extend(attribute.kind.0.to_be_bytes());
+            self.count(attribute.count as u64);
+            self.padded(&attribute.bytes);
         }
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! An array written to a NetCDF file that appears whole or not at all.
+//! Arrays written to a NetCDF file that appears whole or not at all.
 //!
 //! The classic format keeps cells in one block, so each part has a known place and parts can be
 //! written at once, in any order.
@@ -12,11 +12,12 @@ use std::{
     sync::atomic::{AtomicU64, Ordering},
 };
 
-use halocline_core::{Attrs, CoordValues, DType, Labels, Region, Result, Schema, ensure};
+use halocline_core::{Attrs, Coord, CoordValues, DType, Region, Result, Schema, ensure, error};
 use serde_json::Value;
 
 use self::header::{Attribute, Type, Variable};
 use super::{
+    Collection, Member,
     draft::{Draft, Kind, is_empty_file, starts_with},
     names::filed,
 };
@@ -39,9 +40,15 @@ pub struct NetcdfExport {
     draft: Draft,
     /// The header and the coordinates. They go in last, so an abandoned draft is no NetCDF file.
     front: Vec<u8>,
+    blocks: Vec<Block>,
+    cells_written: AtomicU64,
+}
+
+/// Where an array's cells lie in the file.
+struct Block {
+    start: u64,
     whole: Region,
     cell_bytes: usize,
-    cells_written: AtomicU64,
 }
 
 impl NetcdfExport {
@@ -52,41 +59,41 @@ impl NetcdfExport {
     }
 
     /// Starts a file. With `overwrite`, it will replace a NetCDF file at `path`, and nothing else.
-    pub fn create(
-        path: &Path,
-        name: &str,
-        schema: &Schema,
-        labels: &Labels,
-        overwrite: bool,
-    ) -> Result<Self> {
+    pub fn create(path: &Path, arrays: Collection, overwrite: bool) -> Result<Self> {
         let draft = Draft::new(path, FILE, overwrite)?;
-        let front = front(name, schema, labels)?;
+        let front = front(&arrays)?;
+        let (mut blocks, mut start) = (Vec::new(), front.len() as u64);
+        for Member { schema, .. } in &arrays.members {
+            let whole = Region::of_shape(&schema.region.shape());
+            blocks.push(Block { start, whole, cell_bytes: schema.dtype.size() });
+            start += schema.bytes().next_multiple_of(4);
+        }
         let file = draft.write(|| File::create_new(draft.place()))?;
-        draft.write(|| file.set_len(front.len() as u64 + schema.bytes().next_multiple_of(4)))?;
-        let (whole, cell_bytes) = (Region::of_shape(&schema.region.shape()), schema.dtype.size());
-        Ok(Self { file, draft, front, whole, cell_bytes, cells_written: AtomicU64::new(0) })
+        draft.write(|| file.set_len(start))?;
+        Ok(Self { file, draft, front, blocks, cells_written: AtomicU64::new(0) })
     }
 
-    /// The regions to write: whole numbers of `tile`s, joined along rows to make writes long.
-    pub fn parts(&self, tile: &[u64]) -> Vec<Region> {
-        let mut sides = grid::clip(tile, &self.whole.shape());
+    /// The regions to write of the `nth` array: whole `tile`s, joined along rows to make writes long.
+    pub fn parts(&self, nth: usize, tile: &[u64]) -> Vec<Region> {
+        let Block { ref whole, cell_bytes, .. } = self.blocks[nth];
+        let mut sides = grid::clip(tile, &whole.shape());
         for axis in (0..sides.len()).rev() {
-            let times = (PART_BYTES / grid::bytes(&sides, self.cell_bytes)).max(1);
-            sides[axis] = self.whole.len(axis).min(sides[axis] * times);
+            let times = (PART_BYTES / grid::bytes(&sides, cell_bytes)).max(1);
+            sides[axis] = whole.len(axis).min(sides[axis] * times);
         }
-        grid::pieces(&self.whole, &sides).collect()
+        grid::pieces(whole, &sides).collect()
     }
 
     /// Writes one of [`Self::parts`], once. Many threads may write at a time.
-    pub fn write(&self, part: &Region, cells: &[u8]) -> Result<()> {
-        let (whole, size) = (&self.whole, self.cell_bytes);
+    pub fn write(&self, nth: usize, part: &Region, cells: &[u8]) -> Result<()> {
+        let Block { start, ref whole, cell_bytes: size } = self.blocks[nth];
         let fits = whole.contains(part) && cells.len() as u64 == part.cells() * size as u64;
         ensure!(fits, Invalid, "{} bytes for {:?} are no part of the export", cells.len(), part.0);
         let cut = (0..part.rank()).rfind(|&axis| part.len(axis) < whole.len(axis));
         let run = part.cells_over(cut.unwrap_or(0)..part.rank());
         for (number, cells) in (0..).zip(cells.chunks(run as usize * size)) {
             let place = whole.place(&part.point(number * run));
-            let offset = self.front.len() as u64 + place * size as u64;
+            let offset = start + place * size as u64;
             self.draft.write(|| self.file.write_all_at(&big_endian(cells, size), offset))?;
         }
         self.cells_written.fetch_add(part.cells(), Ordering::Relaxed);
@@ -95,8 +102,9 @@ impl NetcdfExport {
 
     /// Makes the file durable and moves it to its path. Every part must have been written.
     pub fn finish(self) -> Result<()> {
-        let Self { file, draft, front, whole, cells_written, .. } = self;
-        let is_whole = cells_written.into_inner() == whole.cells();
+        let Self { file, draft, front, blocks, cells_written } = self;
+        let is_whole =
+            cells_written.into_inner() == blocks.iter().map(|it| it.whole.cells()).sum::<u64>();
         ensure!(is_whole, Invalid, "parts of {} are unwritten", draft.path.display());
         draft.write(|| trailer::append(&file, &front))?;
         draft.write(|| file.write_all_at(&front, 0).and_then(|()| file.sync_all()))?;
@@ -104,14 +112,25 @@ impl NetcdfExport {
     }
 }
 
-/// All that comes before the array's cells.
-fn front(name: &str, schema: &Schema, labels: &Labels) -> Result<Vec<u8>> {
-    let (schema, mut labels, records) = filed(name, schema, labels);
-    let gap = records::encode(&records);
-    let mut dims: Vec<_> = schema.dims.iter().cloned().zip(schema.region.shape()).collect();
+/// All that comes before the arrays' cells.
+fn front(Collection { members, attrs, beside }: &Collection) -> Result<Vec<u8>> {
+    let (mut dims, mut coords, mut arrays) = (Vec::new(), Vec::<Coord>::new(), Vec::new());
+    let mut gap = Vec::new();
+    for Member { name, schema, labels } in members {
+        let (schema, labels, records) = filed(name, schema, labels, beside);
+        // A file has room for one array's records.
+        gap = records::encode(&if members.len() == 1 { records } else { Attrs::new() });
+        for dim in schema.dims.iter().cloned().zip(schema.region.shape()) {
+            dims.extend((!dims.contains(&dim)).then_some(dim));
+        }
+        for coord in labels.coords {
+            coords.extend(coords.iter().all(|it| it.name != coord.name).then_some(coord));
+        }
+        arrays.push(array(name, &schema, labels.attrs, axes(&dims, &schema.dims)?));
+    }
     let (mut variables, mut values) = (Vec::new(), Vec::new());
-    for coord in &labels.coords {
-        let mut axes = coord.dims.iter().map(|dim| schema.axis(dim)).collect::<Result<Vec<_>>>()?;
+    for coord in &coords {
+        let mut axes = axes(&dims, &coord.dims)?;
         let (kind, attributes, bytes) = match &coord.values {
             CoordValues::Numbers(dtype, bytes) => {
                 let attributes = attributes(*dtype, &coord.attrs);
@@ -120,9 +139,9 @@ fn front(name: &str, schema: &Schema, labels: &Labels) -> Result<Vec<u8>> {
             CoordValues::Text(names) => {
                 let width = names.iter().map(String::len).fold(1, usize::max);
                 let mut dim = format!("string{width}");
-                while dim == name
+                while arrays.iter().any(|other| other.name == dim)
                     || dims.iter().any(|(other, _)| *other == dim)
-                    || labels.coords.iter().any(|other| other.name == dim)
+                    || coords.iter().any(|other| other.name == dim)
                 {
                     dim.push('_');
                 }
@@ -140,10 +159,24 @@ fn front(name: &str, schema: &Schema, labels: &Labels) -> Result<Vec<u8>> {
         values.extend(bytes);
         values.resize(values.len().next_multiple_of(4), 0);
     }
-    if let Some(Value::String(names)) = labels.attrs.get_mut("coordinates") {
+    variables.extend(arrays);
+    let header = header::encode(&dims, &Attribute::all(attrs), &variables, gap.len())?;
+    Ok([header, gap, values].concat())
+}
+
+/// The places of some dimensions among `all` of a file's.
+fn axes(all: &[(String, u64)], dims: &[String]) -> Result<Vec<usize>> {
+    let place = |dim: &String| all.iter().position(|it| it.0 == *dim);
+    dims.iter()
+        .map(|dim| place(dim).ok_or_else(|| error!(Invalid, "no dimension {dim:?}")))
+        .collect()
+}
+
+fn array(name: &str, schema: &Schema, mut attrs: Attrs, dims: Vec<usize>) -> Variable {
+    if let Some(Value::String(names)) = attrs.get_mut("coordinates") {
         *names = header::composed(names);
     }
-    let mut attributes = attributes(schema.dtype, &labels.attrs);
+    let mut attributes = attributes(schema.dtype, &attrs);
     // Programs other than xarray need to be told that NaN is missing.
     let fill = "_FillValue";
     attributes.extend(match schema.dtype {
@@ -155,10 +188,8 @@ fn front(name: &str, schema: &Schema, labels: &Labels) -> Result<Vec<u8>> {
         }
         _ => None,
     });
-    let (axes, kind) = ((0..schema.dims.len()).collect(), Type::of(schema.dtype));
-    let bytes = schema.bytes();
-    variables.push(Variable { name: name.into(), dims: axes, kind, attributes, bytes });
-    Ok([header::encode(&dims, &variables, gap.len())?, gap, values].concat())
+    let (kind, bytes) = (Type::of(schema.dtype), schema.bytes());
+    Variable { name: name.into(), dims, kind, attributes, bytes }
 }
 
 /// NetCDF has no bool, so it is a byte with the mark that xarray looks for.

@@ -1,0 +1,48 @@
+//! The variables of files that the nodes can read.
+
+use axum::{Extension, Json, extract::State};
+use halocline_catalog::User;
+use halocline_formats::{Listed, Question, Wanted};
+
+use super::files::check_url;
+use crate::{
+    Api,
+    extract::{LARGE_JSON, Payload},
+    failure::Reply,
+    model::{Contents, ContentsRequest, FileVariable},
+};
+
+/// Lists the variables of the first of some files, so that each can be imported.
+#[utoipa::path(post, path = "/v1/contents", request_body = ContentsRequest,
+    responses((status = OK, body = Contents)))]
+pub async fn contents(
+    State(api): State<Api>,
+    Extension(user): Extension<User>,
+    Payload(request, room): Payload<ContentsRequest, LARGE_JSON>,
+) -> Reply<Json<Contents>> {
+    drop(room);
+    request.sources.iter().try_for_each(|source| check_url(source))?;
+    let found = api.gateway.contents(&api.engine, &user.name, &request.sources, wanted(&request));
+    Ok(Json(listed(found.await?)))
+}
+
+/// What a request asks of files, wherever they are read.
+pub fn wanted(request: &ContentsRequest) -> Wanted {
+    let ContentsRequest { variables, concat_dim: dim, allow_unwritten, unverified, .. } =
+        request.clone();
+    Wanted {
+        variables,
+        question: Question { dim, allow_unwritten, unverified, ..Question::default() },
+    }
+}
+
+/// The answer to that.
+pub fn listed(found: halocline_formats::Contents) -> Contents {
+    let variable = |Listed { name, dims, file }| FileVariable { name, dims, file };
+    Contents {
+        variables: found.variables.into_iter().map(variable).collect(),
+        labels: found.labels.into(),
+        left_out: found.left_out,
+        concat_dim: found.dim,
+    }
+}

@@ -1,0 +1,201 @@
+"""Several variables that belong together."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import ExitStack, suppress
+from typing import TYPE_CHECKING, Any
+
+from ._export import export_here
+from ._frozen import frozen
+from ._indexing import Indexers
+from ._records import check_writable, put_record
+from ._session import Json
+from ._space import Ttl
+from ._strict import ReadOnly
+from .errors import HaloclineError, Invalid, NotFound
+from .plan import Plan
+
+if TYPE_CHECKING:
+    import xarray as xr
+
+
+class Dataset(ReadOnly, Mapping[str, Plan]):
+    """Plans or stored arrays by name, and global attributes. `Client.dataset` opens a stored one.
+
+    >>> both = halocline.Dataset({"mean": sst.mean("time"), "spread": sst.std("time")})
+    >>> both.to_netcdf("sst.nc")
+    """
+
+    def __init__(self, variables: Mapping[str, Plan], attrs: Mapping[str, Any] | None = None):
+        from ._labels import plain  # noqa: PLC0415 - xarray is slow to import.
+
+        self._variables = dict(variables)
+        if not variables or not all(isinstance(it, Plan) for it in variables.values()):
+            raise Invalid("halocline.Dataset takes plans or stored arrays, by name")
+        if len({it._session.cluster for it in variables.values()}) > 1:
+            raise Invalid("the variables are on different clusters")
+        self._session = next(iter(variables.values()))._session
+        #: The global attributes, and the scalar variables as coordinates.
+        self._labels: Json = {"attrs": plain(attrs or {}), "coords": []}
+
+    @property
+    def attrs(self) -> dict[str, Any]:
+        """The global attributes."""
+        return frozen(self._labels["attrs"], "give them to halocline.Dataset(dataset, attrs)")
+
+    def isel(self, indexers: Indexers = None, /, drop: bool = False, **more: Any) -> Dataset:
+        """`Plan.isel`, in the variables that have those dimensions."""
+        return self._select({**(indexers or {}), **more}, lambda x, own: x.isel(own, drop))
+
+    def sel(
+        self,
+        indexers: Indexers = None,
+        /,
+        method: Any = None,
+        tolerance: object = None,
+        drop: bool = False,
+        **more: Any,
+    ) -> Dataset:
+        """`Plan.sel`, in the variables that have those dimensions."""
+
+        def select(plan: Plan, own: Json) -> Plan:
+            is_near = any(not isinstance(it, slice) for it in own.values())
+            return plan.sel(own, method, tolerance, drop) if is_near else plan.sel(own, drop=drop)
+
+        return self._select({**(indexers or {}), **more}, select)
+
+    def assign(self, variables: Mapping[str, Plan] | None = None, /, **more: Plan) -> Dataset:
+        """Adds or replaces variables."""
+        return self._with({**self, **(variables or {}), **more})
+
+    def map(self, function: Callable[..., Plan], /, *arguments: Any, **named: Any) -> Dataset:
+        """Calls a function on each variable. Bounds stay as they are if their labels do, or go."""
+        bounds = self._bounds()
+        results = {
+            k: function(it, *arguments, **named) for k, it in self.items() if k not in bounds
+        }
+        mapped = self._with(results)
+        left = mapped._bounds()
+        same = (k for k, it in bounds.items() if k in left and it.equals(left[k]))
+        return mapped.assign({name: self[name] for name in same if name in self})
+
+    def to_xarray(self, chunks: Any = None, decode_times: bool = True) -> xr.Dataset:
+        """A lazy Dataset, if the variables only select. See `Plan.to_xarray`."""
+        arrays = {name: it.to_xarray(chunks, decode_times) for name, it in self.items()}
+        return self._merged(arrays, decode_times)
+
+    def compute(self) -> xr.Dataset:
+        """Runs each variable's plan, and returns the results in memory. See `Plan.compute`."""
+        return self._merged({name: it.compute() for name, it in self.items()}, True)
+
+    load = compute
+
+    def to_zarr(self, path: str | os.PathLike[str], overwrite: bool = False) -> None:
+        """Writes one Zarr v3 store on this machine. It appears only once it is complete."""
+        self._export(path, "zarr", overwrite)
+
+    def to_netcdf(self, path: str | os.PathLike[str], overwrite: bool = False) -> None:
+        """Writes one NetCDF file on this machine. It appears only once it is complete."""
+        self._export(path, "netcdf", overwrite)
+
+    def store(self, name: str, *, ttl: Ttl | None = None, overwrite: bool = False) -> Dataset:
+        """Runs a job for each variable, waits for them all, and commits the dataset's record."""
+        check_writable(self._session, name, self, overwrite)
+        for plan in self.values():
+            plan._ask()
+        jobs = {k: it.submit(f"{name}.{k}", ttl=ttl, overwrite=overwrite) for k, it in self.items()}
+        try:
+            stored = self._with({k: job.result() for k, job in jobs.items()})
+        except BaseException:
+            for job in jobs.values():
+                with suppress(HaloclineError):
+                    job.cancel()
+            raise
+        put_record(self._session, name, list(self), self._labels, ttl, overwrite)
+        return stored
+
+    def __getitem__(self, key: Any) -> Any:
+        """A variable or a coordinate, or with a list of names, a Dataset of those variables."""
+        if isinstance(key, list):
+            return self._with({name: self[name] for name in key})
+        if key in self._variables:
+            return self._variables[key]
+        for plan in self._variables.values():
+            if key in plan._coord_dims:
+                return plan[key]
+        raise NotFound(f"no variable {key!r}; the dataset has {', '.join(self)}")
+
+    def __getattr__(self, name: str) -> Any:
+        if not name.startswith("_"):
+            with suppress(NotFound):
+                return self[name]
+        raise AttributeError(
+            f"this Dataset has no method or variable {name!r}; for a step on each variable, use "
+            'map, as in map(lambda x: x.mean("time"))'
+        )
+
+    def __contains__(self, name: object) -> bool:
+        return name in self._variables
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._variables)
+
+    def __len__(self) -> int:
+        return len(self._variables)
+
+    def __repr__(self) -> str:
+        lines = "".join(f"\n  {name}: {plan!r}" for name, plan in self.items())
+        return f"<halocline.Dataset{lines}>"
+
+    def _with(self, variables: Mapping[str, Plan]) -> Dataset:
+        other = Dataset(variables)
+        other._labels = self._labels
+        return other
+
+    def _select(self, indexers: Json, select: Callable[[Plan, Json], Plan]) -> Dataset:
+        dims = dict.fromkeys(dim for plan in self.values() for dim in plan.dims)
+        if unknown := [dim for dim in indexers if dim not in dims]:
+            raise Invalid(f"no dimension {unknown[0]!r}; the dataset has {', '.join(dims)}")
+
+        def selected(plan: Plan) -> Plan:
+            own = {dim: it for dim, it in indexers.items() if dim in plan.dims}
+            return select(plan, own) if own else plan
+
+        return self._with({name: selected(plan) for name, plan in self.items()})
+
+    def _bounds(self) -> dict[str, Any]:
+        """Each coordinate that has bounds, by their name."""
+        coords = (it.variable for plan in self.values() for it in plan._outline.coords.values())
+        return {
+            it.attrs[k]: it for it in coords for k in ("bounds", "climatology") if k in it.attrs
+        }
+
+    def _merged(self, arrays: Mapping[str, xr.DataArray], decode_times: bool) -> xr.Dataset:
+        import xarray as xr  # noqa: PLC0415 - xarray is slow to import.
+
+        from ._labels import decode_coord  # noqa: PLC0415
+
+        wide = {k for it in arrays.values() for k in (*it.dims, *it.coords) if it[k].ndim}
+        parts = []
+        for name, array in arrays.items():
+            if name in wide:
+                raise Invalid(f"the variable {name!r} has the name of a coordinate or a dimension")
+            cells = array.variable
+            if decode_times and " since " in str(cells.attrs.get("units")):
+                cells = xr.coders.CFDatetimeCoder().decode(cells, name)
+            scalars = [k for k, it in array.coords.items() if k in wide and not it.ndim]
+            parts.append(xr.Dataset({name: cells}, array.drop_vars(scalars).coords))
+        own = {it["name"]: decode_coord(it, {}, decode_times) for it in self._labels["coords"]}
+        try:
+            merged = xr.merge([*parts, own], compat="equals", join="exact")
+        except ValueError as cause:
+            raise Invalid(f"the variables' labels differ: {cause}") from None
+        merged.attrs = dict(self._labels["attrs"])
+        return merged
+
+    def _export(self, path: str | os.PathLike[str], form: str, overwrite: bool) -> None:
+        with ExitStack() as stack:
+            plans = {name: stack.enter_context(it._readable()) for name, it in self.items()}
+            export_here(self._session, plans, self._labels, path, form, overwrite)
