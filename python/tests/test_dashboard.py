@@ -375,3 +375,47 @@ def test_figures_are_exact_or_called_a_sample(
     page.goto(f"{page.url.partition('#')[0]}#/array?name={long.name}")
     expect(readout).to_contain_text("12345678 to 12345678 among the sampled cells")
     expect(card(page, "History")).to_contain_text("This is a sample")
+
+
+def test_an_array_leads_to_its_jobs(page: Page, cluster: Cluster, client: halocline.Client) -> None:
+    name, other = (client.put(fresh(), sea(2)).name for _ in range(2))
+    client.put(name, sea(3), overwrite=True)
+    visit(page, cluster, f"array?name={name}")
+    page.get_by_role("link", name="those that wrote").click()
+    expect(page.get_by_role("link", name=name)).to_have_count(2)
+    expect(page.get_by_role("link", name=other)).to_have_count(0)
+
+
+def test_removed_arrays_explain_a_user_s_space(
+    page: Page, cluster: Cluster, client: halocline.Client
+) -> None:
+    with halocline.connect(cluster.file["url"], client.create_token(user := fresh())) as theirs:
+        theirs.delete(name := theirs.put(fresh(), sea(2)).name)
+    visit(page, cluster, f"arrays?owner={user}")
+    expect(page.locator("main")).to_contain_text(f"held by 1 removed array: {name}")
+
+
+def test_a_history_breaks_at_a_gap_in_time(
+    page: Page, cluster: Cluster, client: halocline.Client
+) -> None:
+    times = xr.date_range("2000", periods=4).append(xr.date_range("2018", periods=4))
+    name = client.put(fresh(), sea(8).fillna(1).assign_coords(time=times)).name
+    visit(page, cluster, f"array?name={name}")
+    expect(card(page, "History")).to_contain_text("skips 1 gap in time, first after 2000-01-04")
+    assert str(page.locator(".history path").get_attribute("d")).count("M") == 2
+
+
+def test_a_dead_node_and_an_open_upload_are_called_so(page: Page, cluster: Cluster) -> None:
+    def with_a_dead_node(route: Route) -> None:
+        dead = {"id": "1", "url": "http://gone:7400", "trouble": None, "has_last_copy": False}
+        route.fulfill(json=route.fetch().json() | {"dead_nodes": [dead]})
+
+    api = Http(cluster.file["url"], cluster.file["token"])
+    cells = {"dims": ["x"], "shape": [4], "dtype": "int8", "labels": {"attrs": {}, "coords": []}}
+    job = api.ok("POST", "/v1/uploads", {"request_id": fresh(), "output": fresh(), **cells})["job"]
+    page.route("**/v1/status", with_a_dead_node)
+    visit(page, cluster)
+    expect(page.locator(".tile.warn")).to_contain_text("1 node dead")
+    expect(card(page, "Running")).to_contain_text("waiting for its cells")
+    api.ok("POST", f"/v1/jobs/{job['id']}/cancel")
+    page.unroute_all(behavior="ignoreErrors")

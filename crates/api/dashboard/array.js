@@ -51,6 +51,7 @@ function describe(array) {
         ? link("array", { name: origin.source, version: origin.version }, made)
         : made,
     ],
+    ["Jobs", link("jobs", { output: name }, "those that wrote to this name")],
     [
       "Before",
       version > 1 && link("array", { name, version: version - 1 }, `version ${version - 1}`),

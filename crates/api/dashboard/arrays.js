@@ -33,7 +33,7 @@ export function arraysPage({ params, signal }) {
   /** @type {ArrayInfo[]} */
   let arrays = [];
   const owner = params.get("owner");
-  const list = div("");
+  const [list, gone] = [div(""), div("")];
   let [order, isWhole, most] = ["newest", false, MOST_ROWS];
   const draw = () => {
     const wanted = find.value.trim().toLowerCase();
@@ -75,9 +75,21 @@ export function arraysPage({ params, signal }) {
   const notice = keep(signal, async () => {
     const owned = new Set();
     if (owner !== null) {
+      /** @type {string[]} */
+      const removed = [];
       for await (const page of pages("usage/arrays", { user: owner }, signal)) {
         page.forEach(({ name }) => owned.add(name));
+        const unnamed = page.filter(({ version }) => version === null);
+        removed.push(...unnamed.map(({ name, bytes }) => `${name} (${size(bytes)})`));
       }
+      const [count, names] = [
+        counted(removed.length, "removed array"),
+        removed.slice(0, MOST_ROWS),
+      ];
+      refresh(
+        gone,
+        names.length > 0 && note(`Space is still held by ${count}: ${names.join(", ")}.`),
+      );
     }
     /** @type {ArrayInfo[]} */
     const fresh = [];
@@ -92,7 +104,13 @@ export function arraysPage({ params, signal }) {
     draw();
     return 5000 + 2 * fresh.length;
   });
-  return card(owner === null ? "Arrays" : `Arrays that ${owner} owns`, [sort, find], notice, list);
+  return card(
+    owner === null ? "Arrays" : `Arrays that ${owner} owns`,
+    [sort, find],
+    notice,
+    list,
+    gone,
+  );
 }
 
 /** @param {string} path @param {Query} query @param {AbortSignal} signal */

@@ -22,11 +22,11 @@ const LARGEST = 26;
 
 /**
  * Follows a job until it ends.
- * @param {number} id
+ * @param {Pick<Job, "id" | "request">} job
  * @param {AbortSignal} signal
  * @param {number} height About how many pixels the map may take.
  */
-export function brickMap(id, signal, height) {
+export function brickMap({ id, request }, signal, height) {
   const [head, foot] = [div("progress"), div("")];
   const canvas = el("canvas", { role: "img", ariaLabel: "The bricks by phase", height: 0 });
   const frame = div("bricks", canvas);
@@ -44,7 +44,10 @@ export function brickMap(id, signal, height) {
     const sample = bricks.phases.length < bricks_total ? `${number(bricks.phases.length)} of ` : "";
     const grid = bricks.dims.map((dim, axis) => `${bricks.shape[axis]} ${dim}`).join(" × ");
     if (isRunning && !bricks.is_stage_known) {
-      refresh(head, span("faint", "No coordinator says how far it has come."));
+      const why = ["upload", "edit"].includes(request.kind)
+        ? "It is waiting for its cells."
+        : "No coordinator says how far it has come.";
+      refresh(head, span("faint", why));
       refresh(foot);
       redraw = () => (canvas.height = 0);
       redraw();

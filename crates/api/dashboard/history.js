@@ -1,6 +1,7 @@
-// One point's cells along a dimension, as a line that breaks where they are missing.
+// One point's cells along a dimension, as a line that breaks where they, or their dates, are missing.
 
 import { div, el, fill, placed, span } from "./dom.js";
+import { counted } from "./format.js";
 import { note } from "./parts.js";
 import { cells, frame, isThinned, position, under, value } from "./plot.js";
 
@@ -9,6 +10,15 @@ function svg(tag, attributes) {
   const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
   for (const [name, text] of Object.entries(attributes)) element.setAttribute(name, text);
   return element;
+}
+
+/** The places that follow their neighbours by far more than the usual time. @param {Axis} axis */
+function jumps({ labels }) {
+  const times = labels.map((it) => (/^\d{4}-\d\d-\d\d/.test(it) ? Date.parse(it) : NaN));
+  const steps = times.map((time, i) => Math.abs(time - times[i - 1]));
+  const known = steps.filter((step) => step > 0).sort((a, b) => a - b);
+  const usual = known[Math.floor((known.length - 1) / 2)];
+  return new Set(steps.flatMap((step, i) => (step > 4 * usual ? [i] : [])));
 }
 
 /** @param {Sample} sample @param {(index: number) => void} pick */
@@ -20,12 +30,13 @@ export function history(sample, pick) {
   const [low, high] = [Math.min(...finite), Math.max(...finite)];
   const depth = (/** @type {number} */ cell) =>
     high > low ? 0.95 - (0.9 * (cell / 2 - low / 2)) / (high / 2 - low / 2) : 0.5;
+  const gaps = jumps(x);
   // A step of no length draws a dot, so a cell between two gaps still shows.
   const steps = values.map((cell, i) => {
     const point = `${i + 0.5} ${depth(cell).toFixed(4)}`;
     return !Number.isFinite(cell)
       ? ""
-      : Number.isFinite(values[i - 1])
+      : Number.isFinite(values[i - 1]) && !gaps.has(i)
         ? `L${point}`
         : `M${point}h0`;
   });
@@ -38,7 +49,11 @@ export function history(sample, pick) {
     cursor.hidden = true;
     const missing = values.filter(Number.isNaN).length;
     const thinned = isThinned(sample) ? "This is a sample, which may miss peaks. " : "";
-    const text = `${thinned}${missing} of ${values.length} are missing.`;
+    const [first] = gaps;
+    const skipped = first
+      ? ` The axis skips ${counted(gaps.size, "gap")} in time, first after ${x.labels[first - 1]}.`
+      : "";
+    const text = `${thinned}${missing} of ${values.length} are missing.${skipped}`;
     fill(readout, span("faint", `${text} Click to show the map there.`));
   };
   area.onpointermove = (event) => {

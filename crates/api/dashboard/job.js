@@ -23,7 +23,7 @@ export function jobPage({ params, signal }) {
     if (!details.hasChildNodes()) {
       const request = el("pre", {}, JSON.stringify(job.request, null, 1));
       const asked = el("details", {}, el("summary", {}, "The request"), request);
-      fill(bricks, brickMap(id, signal, 300));
+      fill(bricks, brickMap(job, signal, 300));
       details.append(
         div(
           "columns",

@@ -6,6 +6,8 @@ import { duration, summary, time } from "./format.js";
 import { badge, card, clipped, finder, menu, note, table } from "./parts.js";
 
 const PAGE = 50;
+/** The most jobs that the cluster lists at a time. */
+const LONGEST_LIST = 1000;
 
 /** @param {Job} job */
 export function took(job) {
@@ -32,9 +34,31 @@ export function jobTable(jobs) {
   return table(["Job", "State", "User", "Output", "Request", "Submitted ", "Took "], rows);
 }
 
+/**
+ * The newest jobs that pass a filter: one more than a page, if there are so many.
+ * @param {Query} filter The cluster applies all of it but `output`.
+ * @param {AbortSignal} signal
+ */
+async function found({ output: name, before, ...filter }, signal) {
+  const limit = name ? LONGEST_LIST : PAGE + 1;
+  /** @type {Job[]} */
+  const jobs = [];
+  for (;;) {
+    /** @type {Job[]} */
+    const page = await get("jobs", { ...filter, before, limit }, signal);
+    jobs.push(...page.filter((job) => !name || job.output === name));
+    if (jobs.length > PAGE || page.length < limit) return jobs;
+    before = page[limit - 1].id;
+  }
+}
+
 /** @param {Visit} visit */
 export function jobsPage({ params, signal }) {
-  const filter = { state: params.get("state"), user: params.get("user") };
+  const filter = {
+    state: params.get("state"),
+    user: params.get("user"),
+    output: params.get("output"),
+  };
   const before = params.get("before");
   const go = (/** @type {Query} */ change) => {
     // A field also reports a change as Back takes it away.
@@ -46,10 +70,11 @@ export function jobsPage({ params, signal }) {
   );
   const user = finder("User", filter.user, null);
   user.onchange = () => go({ user: user.value });
+  const name = finder("Output", filter.output, null);
+  name.onchange = () => go({ output: name.value });
   const list = div("");
   const notice = keep(signal, async () => {
-    /** @type {Job[]} */
-    const jobs = await get("jobs", { ...filter, before, limit: PAGE + 1 }, signal);
+    const jobs = await found({ ...filter, before }, signal);
     const older =
       jobs.length > PAGE && link("jobs", { ...filter, before: jobs[PAGE - 1].id }, "Older");
     refresh(
@@ -57,7 +82,7 @@ export function jobsPage({ params, signal }) {
       jobTable(jobs.slice(0, PAGE)),
       div("pager", before && link("jobs", filter, "Newest"), older),
     );
-    return 3000;
+    return filter.output ? 30_000 : 3000;
   });
-  return card("Jobs", [state, user], notice, list);
+  return card("Jobs", [state, user, name], notice, list);
 }

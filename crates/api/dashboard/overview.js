@@ -68,7 +68,11 @@ function follower(parent, signal) {
         el("b", {}, clipped(output)),
         span("faint", clipped(`${user}: ${summary(request)}`)),
       );
-      const element = div("", what, brickMap(id, AbortSignal.any([signal, stop.signal]), 220));
+      const element = div(
+        "",
+        what,
+        brickMap({ id, request }, AbortSignal.any([signal, stop.signal]), 220),
+      );
       shown.set(id, { element, stop });
       parent.append(element);
     }
@@ -90,6 +94,10 @@ function health({ healthy, ready, nodes, dead_nodes, groups_unavailable, jobs_ru
   if (groups_unavailable > 0) return tile("Cluster", "bad", "Data unavailable", detail);
   if (!ready) return tile("Cluster", "bad", "Not ready", detail);
   if (!healthy || alive < nodes.length) return tile("Cluster", "warn", "Degraded", detail);
+  if (dead_nodes.length > 0) {
+    const lost = link("nodes", {}, `${counted(dead_nodes.length, "node")} dead`);
+    return tile("Cluster", "warn", lost, detail);
+  }
   return tile("Cluster", "good", "Healthy", detail);
 }
 
