@@ -55,7 +55,12 @@ class Builder(Familiar, ABC):
                     raise Invalid(f"{number} does not fit in {dtype}; write it as a float")
                 # It lies beyond every cell, as an infinity does.
                 arguments[name] = "inf" if cast(int, number) > 0 else "-inf"
-        return self._plan(self._step.then(op, arguments))
+        plan = self._plan(step := self._step.then(op, arguments))
+        # The cluster is asked at once, so that a misspelt name fails on the line that has it.
+        if op != "expand_dims" and not step.is_latest and step.unknown_dims():
+            step.dims.update(plan.dims)
+        step.dims.update(step.unknown_dims())
+        return plan
 
     def _operand(self, value: Any) -> object:
         """A step, or else a number that takes its type from the array that it meets."""

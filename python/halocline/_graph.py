@@ -30,12 +30,22 @@ class Step:
     is_latest: bool = False
     #: What has been read of such a result, as the arguments of `expect`. Every request checks it.
     facts: Json = field(default_factory=dict)
+    #: Names that are dimensions of some array that it needs, or that the cluster has accepted as such.
+    dims: set[str] = field(default_factory=set)
 
     @classmethod
     def open(cls, stored: Json, is_numbered: bool) -> Step:
         name, version = stored["name"], stored["version"]
         arguments = {"source": name, "version": version}
-        return cls("open", arguments, None, f"{name}@{version}", stored, is_numbered)
+        return cls(
+            "open",
+            arguments,
+            None,
+            f"{name}@{version}",
+            stored,
+            is_numbered,
+            dims=set(stored["dims"]),
+        )
 
     @classmethod
     def latest(cls, name: str) -> Step:
@@ -46,8 +56,15 @@ class Step:
     def then(self, op: str, arguments: Json) -> Step:
         text = f"{self.text}.{op}({', '.join(_shown(arguments))})"
         text = text if len(text) <= LETTERS else f"…{text[-LETTERS:]}"
-        is_latest = any(it.is_latest for it in _steps_in([self, arguments]))
-        return Step(op, arguments, self, text, is_latest=is_latest)
+        inputs = _steps_in([self, arguments])
+        is_latest, dims = any(it.is_latest for it in inputs), {d for it in inputs for d in it.dims}
+        return Step(op, arguments, self, text, is_latest=is_latest, dims=dims)
+
+    def unknown_dims(self) -> set[str]:
+        """The dimensions that it acts on and that may be misspelt."""
+        given = self.arguments
+        named = [given.get("dim"), *(it for k in ("dims", "ranges") for it in given.get(k) or ())]
+        return {it for it in named if isinstance(it, str)} - self.dims
 
     def inputs(self) -> list[Step]:
         """Its subject is last, so that it is usually the step before in a list."""

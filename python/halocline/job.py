@@ -9,6 +9,7 @@ from typing import Any, Literal
 
 from ._append import until_unmoved
 from ._html import notice
+from ._progress import TICK_SECONDS, is_watched, progress_line, words
 from ._session import Json, Session, request_id, route
 from ._strict import ReadOnly
 from .array import Array
@@ -76,6 +77,7 @@ class Job(ReadOnly):
         """
         deadline = math.inf if timeout is None else time.monotonic() + timeout
         lost: Json | None = None
+        poll = TICK_SECONDS if is_watched() else POLL_SECONDS
 
         def attempt() -> Json:
             nonlocal lost
@@ -84,13 +86,15 @@ class Job(ReadOnly):
                 self._record = again(f"after job {lost['id']} of {lost['submitted_ms']}")
             while True:
                 # Another waiter may move `self._record` on to a new job at any moment.
-                lost = self._refresh(min(max(deadline - time.monotonic(), 0), POLL_SECONDS))
+                lost = self._refresh(min(max(deadline - time.monotonic(), 0), poll))
                 if lost["state"] != "running":
                     return lost
                 if time.monotonic() >= deadline:
                     raise JobTimeout(f"job {self.id} is still running after {timeout} s")
+                show(lost)
 
-        record = until_unmoved(attempt) if self._again else attempt()
+        with progress_line() as show:
+            record = until_unmoved(attempt) if self._again else attempt()
         if record["state"] == "committed":
             _report_masked(record)
             _report_absent(record)
@@ -115,11 +119,8 @@ class Job(ReadOnly):
         return f"<halocline.Job {self.id} to {self.output}, last seen {self._record['state']}>"
 
     def _repr_html_(self) -> str:
-        state, progress = str(self.state), self._record["progress"]
-        if state == "running":
-            state += (
-                f", with {progress['bricks_done']:,} of {progress['bricks_total']:,} bricks done"
-            )
+        state = str(self.state)
+        state = words(self._record["progress"]) if state == "running" else state
         return notice(f"Job {self.id} to {self.output}", state)
 
     def _discard(self) -> None:

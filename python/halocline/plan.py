@@ -363,6 +363,9 @@ class Plan(Indexing, Moving, Lines, Naming, Elementwise, Scans, Windows, Integra
     __iter__ = None
 
     def __repr__(self) -> str:
+        with suppress(HaloclineError), briefly():
+            sizes = ", ".join(f"{dim}: {length}" for dim, length in self.sizes.items())
+            return f"<halocline.Plan {self._step} ({sizes}) {self.dtype}>"
         return f"<halocline.Plan {self._step}>"
 
     def _repr_html_(self) -> str:

@@ -215,10 +215,39 @@ def test_nothing_lies_beyond_an_infinity(client: halocline.Client) -> None:
 
 
 def test_in_a_notebook(sst: halocline.Array) -> None:
-    assert f"{sst.max():.2f} {sst.max()}" == f"29.88 <halocline.Plan {sst.name}@1.max()>"
+    assert f"{sst.max():.2f} {sst.max()}" == f"29.88 <halocline.Plan {sst.name}@1.max() () float32>"
     job = sst.min().submit(fresh())
     job.result()
     assert "committed" in job._repr_html_()
+
+
+def test_a_misspelt_dimension_fails_on_its_own_line(sst: halocline.Array) -> None:
+    months = sst.groupby("time.month").mean().rename(lat="y")
+    calls: list[Call] = [lambda x: x.cumsum("tim"), lambda x: x.mean(["lon", "tim"])]
+    for call in (*calls, lambda x: x.isel(tim=0).max()):
+        with pytest.raises(Invalid, match="tim"):
+            call(months)
+    assert repr(months.max(["month", "y"])).endswith("(lon: 20) float32>")
+
+
+@pytest.mark.parametrize("is_terminal", [True, False])
+def test_a_wait_shows_progress_only_to_a_person(
+    sst: halocline.Array, monkeypatch: pytest.MonkeyPatch, capsys: Any, is_terminal: bool
+) -> None:
+    job = sst.min().submit(fresh())
+    job.result()
+    progress = {"place": 0, "stage": 1, "stages": 3, "bricks_done": 5, "bricks_total": 8}
+    records = iter([job._record | {"state": "running", "progress": progress}, job._record])
+    monkeypatch.setattr(halocline.Job, "_refresh", lambda *_: next(records))
+    monkeypatch.setattr("sys.stderr.isatty", lambda: is_terminal)
+    job.result()
+    line = f"Job {job.id}: running, with 5 of 8 bricks done in stage 2 of 3"
+    assert capsys.readouterr().err == f"\r{line}\r{' ' * len(line)}\r" * is_terminal
+
+
+def test_a_result_is_written_to_a_file(sst: halocline.Array, tmp_path: Path) -> None:
+    sst.max("time").to_netcdf(tmp_path / "peak.nc")
+    xr.testing.assert_equal(xr.load_dataset(tmp_path / "peak.nc")[sst.name], DATA.max("time"))
 
 
 def test_other_levels(client: halocline.Client) -> None:
