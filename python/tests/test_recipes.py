@@ -1,6 +1,7 @@
 """The page of recipes runs, and gives what xarray and NumPy do."""
 
 import re
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -28,7 +29,40 @@ def ocean() -> dict[str, Any]:
     deep = {name: noise("time", "depth", every=100) for name in ("temp", "salt", "u", "v")}
     deep |= {"temp": deep["temp"] + 25 - grid.depth / 8, "salt": deep["salt"] / 99 + 35}
     maps = {"area": noise().fillna(1), "basin": noise() * 5 // 1, "geolat": noise() * 9 + grid.lat}
-    return {name: noise("time") for name in ("sst", "ice", "flux")} | deep | maps
+    deep["temp"] = deep["temp"].where(grid.depth <= 30 + grid.lon)
+    daily = {name: noise("time") * scale for name, scale in {"sst": 4, "ice": 1, "flux": 1}.items()}
+    return daily | deep | maps
+
+
+def write_weights(path: Path) -> None:
+    """Those of a mean over blocks of two cells by two."""
+    lat, lon = np.divmod(np.arange(144), 12)
+    lists = {"row": lat // 2 * 6 + lon // 2 + 1, "col": np.arange(1, 145), "S": np.full(144, 0.25)}
+    xr.Dataset({name: ("n_s", it) for name, it in lists.items()}).to_netcdf(path)
+
+
+def as_typed(data: dict[str, Any]) -> dict[str, Any]:
+    """The results of the page's first sections, which xarray runs as they are."""
+    names = data | {"np": np, "xr": xr, "halocline": xr}
+    first = PAGE[PAGE.index("## Means") : PAGE.index("## Percentiles")]
+    # Halocline's sums keep land missing.
+    code = re.sub(r"\.sum\(([^()]*)\)", r".sum(\1, min_count=1)", code_of(first)).replace(
+        "(, ", "("
+    )
+    exec(code, names)
+    results = (
+        "global_mean hovmoller variability nino seasons ice_area heat_content drift barotropic "
+        "meridional bottom fluxes.u fluxes.temp vorticity"
+    )
+    return {name: eval(name, names) for name in results.split()}
+
+
+def code_of(text: str) -> str:
+    return "".join(re.findall(r"```python\n(.*?)```", text, re.DOTALL))
+
+
+def longest_run(flags: Any) -> int:
+    return max(map(len, "".join(" x"[int(it)] for it in flags).split()), default=0)
 
 
 def by_bin(key: Any, edges: Any, weights: Any, dims: list[str]) -> Any:
@@ -58,8 +92,16 @@ def expected(data: dict[str, Any], page: dict[str, Any]) -> dict[str, Any]:
     finer = interp("lon", page["finer"].lon.rename(lon="x"), sst.lon, sst[:2])
     finer = interp("lat", page["finer"].lat.rename(lat="y"), sst.lat, finer)
     warm = sst.groupby("time.dayofyear") > pooled(5, "median_unbiased")
+    threshold = pooled(11, "linear")
+    years = (sst.groupby("time.dayofyear") > threshold).resample(time="YS")
+    spell = partial(xr.apply_ufunc, longest_run, input_core_dims=[["time"]], vectorize=True)
+    hot_spot = sst - months.mean().max("month")
     return {
-        "threshold": pooled(11, "linear"),
+        "threshold": threshold,
+        "longest": years.map(spell),
+        "dhw": hot_spot.where(~(hot_spot < 1), 0).rolling(time=84).sum() / 7,
+        "absolute": gsw.SA_from_SP(gsw.SP_from_SR(salt), temp.depth, temp.lon, temp.lat),
+        "regridded": sst.coarsen(lat=2, lon=2).mean(),
         "tx90p": warm.resample(time="YS").sum(),
         "per_decade": fit.sel(degree=1) * 3652.5 * 86400e9,
         "detrended": sst - xr.polyval(sst.time, fit),
@@ -67,7 +109,9 @@ def expected(data: dict[str, Any], page: dict[str, Any]) -> dict[str, Any]:
         "by_basin": sst.groupby(data["basin"].rename("basin")).mean(),
         "zonal_mean": heat / sea,
         "by_date": sst.groupby(["time.month", "time.day"]).mean(),
-        "mixed_layer": interp("depth", 0.03, sigma - sigma[:, 0], temp.depth).expand_dims("level"),
+        "mixed_layer": interp(
+            "depth", 0.03, (sigma - sigma[:, 0])[:, :3], temp.depth[:3]
+        ).expand_dims("level"),
         "census": by_bin(temp, page["t"], by_bin(salt, page["s"], area * dz, []), temp.dims),
         "overturning": by_bin(sigma, layers, v * dz, ["depth", "lon"]).cumsum("sigma").mean("time"),
         "into_class": by_bin(sigma[:, 0], layers, data["flux"], maps).where(lambda it: it > 0),
@@ -91,8 +135,9 @@ def test_the_recipes(own_cluster: Cluster, tmp_path: Path, monkeypatch: pytest.M
     with halocline.connect("lab") as client:
         for name, array in data.items():
             client.put(name, array)
-    exec("".join(re.findall(r"```python\n(.*?)```", PAGE, re.DOTALL)), page)
-    for name, due in expected(data, page).items():
+    write_weights(tmp_path / "weights.nc")
+    exec(code_of(PAGE), page)
+    for name, due in (as_typed(data) | expected(data, page)).items():
         found = eval(name, page).compute().transpose(*due.dims)
         assert due.std() > 0, name
         np.testing.assert_allclose(found, due, 1e-7, 1e-11 * float(abs(due).median()), err_msg=name)
