@@ -48,6 +48,20 @@ it is `cummax`, a `shift` and an `ffill`.
 The matrix is a stored array that lies on the source's map, in as many layers as its entries fill, and `regrid` is a function of lines with four inputs. So it needed no engine code, and has the
 quorum, reuse and fault tests of any other stage. The price is that each map gathers the matrix again. Lists in the job would avoid that, but one-degree bilinear weights alone are past its 4 MiB.
 
+## Datasets
+
+A dataset is ordinary arrays named `NAME.VARIABLE`, and a small array `NAME` that lists them and holds the global attributes. So the catalog, repair, quotas and every command needed no new case.
+
+| Design | Why not |
+|---|---|
+| One commit for all the variables | A job has one output. It would need a new kind of record in the catalog, and of garbage collection |
+| A record that pins each variable's version | Readers would see a whole write or none, but an append to one variable would make the dataset expire a day later |
+| Rolling back the variables of an append that was cut short | Without a lock, a second writer would roll back a first that is still at work |
+
+So each variable is its own commit. An error names those that were written, and an export or `to_xarray` refuses variables whose labels differ. An overwrite that is killed midway can leave old and new variables together.
+
+Bounds have no units of their own, so a series whose files each count from their own date would have joined them as if they agreed. They now take their coordinate's units, and such a series is refused.
+
 ## Tests
 
 New steps in `draw::plan` would have changed the workload of every seed in the fault tests, so they are in `draw::analysis`, and later ones in `draw::statistics`. A sweep of 120 further seeds on a real cluster found one
@@ -80,14 +94,13 @@ took 0.45 to 0.49 and 0.37 to 0.40 seconds of CPU, and now takes 0.17 to 0.19 an
 
 ## Next
 
-`docs/recipes.md` has the main calculation of 14 more of the workflows, which makes 24. The other six need a t distribution, the atlas of `SA_from_SP`, staggered differences, an SVD, run
-statistics, and plans of over 256 steps.
+`docs/recipes.md` has the main calculation of 27 of the workflows, on small made-up data. That count is the implementer's. Three of them have one change: `diff` and `rolling` for xgcm, a `reset` for xclim's runs,
+and two stored factors for `SA_from_SP`. The other three need a t distribution, an SVD, and plans of over 256 steps.
 
 1. **`coarsen` is no faster than Dask.** A mean by groups reads its source twice, for sums and for counts. One accumulator with both would mend that. With keys from another array, it would also keep
    `bins` on the source's bricks, and let `var`, `std` and `weighted` leave Python.
 3. A shuffle of a long axis fetches each tile for many bricks: one of 20,000 steps read about 25 times its source. Narrowing the tiles first, as for lines, should bound that.
 4. A transpose or a repetition before a reduction moves all the cells, although only the result need move.
 5. Nothing here has been timed cold or on thin links.
-6. Datasets are not begun.
-7. In a notebook, a misspelt dimension still fails late, a plan's text has no shape, `compute` shows no progress, and `to_netcdf` needs `compute` first.
-8. The dashboard still stays green once a node is given up for dead, cannot find jobs by output, shows no progress for an upload, and draws a history's gaps as one step. A user with only removed arrays leads to an empty list.
+6. The dashboard shows no progress for an upload, and spaces a history by cell, although it marks the gaps.
+7. The nodes do not export a dataset, and a series' bounds are not converted to common units.

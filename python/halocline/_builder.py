@@ -57,7 +57,7 @@ class Builder(Familiar, ABC):
                 arguments[name] = "inf" if cast(int, number) > 0 else "-inf"
         plan = self._plan(step := self._step.then(op, arguments))
         # The cluster is asked at once, so that a misspelt name fails on the line that has it.
-        if op != "expand_dims" and not step.is_latest and step.unknown_dims():
+        if op not in ("expand_dims", "concat") and not step.is_latest and step.unknown_dims():
             step.dims.update(plan.dims)
         step.dims.update(step.unknown_dims())
         return plan

@@ -77,7 +77,10 @@ def import_dataset(
 
     def write(own: str) -> None:
         file = listed[own]["file"]
-        given = options | {"concat_dim": found["concat_dim"], "chunks": _chunks(options, dims[own])}
+        given: Json = options | {
+            "concat_dim": found["concat_dim"],
+            "chunks": _chunks(options, dims[own]),
+        }
         given |= {"concat_dim": None, "key": None} if file else {}
         client.import_files(f"{name}.{own}", file or sources, own, **given).result()
 

@@ -30,7 +30,7 @@ class Step:
     is_latest: bool = False
     #: What has been read of such a result, as the arguments of `expect`. Every request checks it.
     facts: Json = field(default_factory=dict)
-    #: Names that are dimensions of some array that it needs, or that the cluster has accepted as such.
+    #: The dimensions of the arrays that it needs, and others that the cluster has accepted.
     dims: set[str] = field(default_factory=set)
 
     @classmethod

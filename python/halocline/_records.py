@@ -3,6 +3,7 @@
 The array `sea` is the dataset's *record*, as `crates/client/src/datasets.rs` describes it.
 """
 
+import re
 from collections.abc import Iterable
 
 import numpy as np
@@ -48,6 +49,8 @@ def check_writable(
 ) -> None:
     """Refuses, before anything is written, a name that is bad, taken, or for an append absent."""
     for array in [name, *(f"{name}.{it}" for it in variables)]:
+        if re.search(r"[/\\@]", array):
+            raise Invalid(f"name {array!r} may not contain /, \\ or @")
         try:
             session.call("GET", route("arrays", array))
         except (NotFound, Gone):

@@ -124,12 +124,25 @@ class Client(AccessCalls, Space):
         return True
 
     @overload
-    def put(
-        self, name: str, values: "xr.Dataset", *, chunks: Chunks = ..., **options: Any
-    ) -> Dataset: ...
+    def put(self, name: str, values: "xr.Dataset", *arguments: Any, **options: Any) -> Dataset: ...
 
     @overload
-    def put(self, name: str, values: Any, *arguments: Any, **options: Any) -> Array: ...
+    def put(
+        self,
+        name: str,
+        values: Any,
+        dims: Sequence[str] | None = None,
+        chunks: Chunks = None,
+        *,
+        append_dim: str | None = None,
+        region: Region = None,
+        ttl: Ttl | None = None,
+        valid_range: bool | None = None,
+        assume_same: bool = False,
+        key: Key = None,
+        overwrite: bool = False,
+        trust_checks_within: Ttl | None = None,
+    ) -> Array: ...
 
     def put(
         self,

@@ -223,8 +223,12 @@ def test_in_a_notebook(sst: halocline.Array) -> None:
 
 def test_a_misspelt_dimension_fails_on_its_own_line(sst: halocline.Array) -> None:
     months = sst.groupby("time.month").mean().rename(lat="y")
-    calls: list[Call] = [lambda x: x.cumsum("tim"), lambda x: x.mean(["lon", "tim"])]
-    for call in (*calls, lambda x: x.isel(tim=0).max()):
+    calls: list[Call] = [
+        lambda x: x.cumsum("tim"),
+        lambda x: x.mean(["lon", "tim"]),
+        lambda x: x.isel(tim=0),
+    ]
+    for call in calls:
         with pytest.raises(Invalid, match="tim"):
             call(months)
     assert repr(months.max(["month", "y"])).endswith("(lon: 20) float32>")

@@ -115,7 +115,7 @@ def test_a_series_on_the_nodes(site: Cluster, folder: Path) -> None:
     client.import_dataset(name, f"file://{folder}/[01].nc")
     check(client.import_dataset(name, f"file://{folder}/2.nc", append_dim="time").to_xarray())
     assert list(client.import_dataset(fresh(), f"file://{folder}/*.nc", "sst")) == ["sst"]
-    with pytest.raises(Invalid, match="no array 'sss'"):
+    with pytest.raises(Invalid, match='no array "sss"'):
         client.import_dataset(fresh(), f"file://{folder}/*.nc", ["sss"])
 
 

@@ -384,7 +384,7 @@ def test_put_refuses_a_range_that_arithmetic_has_left_behind(site: Site, is_deco
         assert site.client[name].version == 1
         assert_values(site.client.put(fresh(), values, valid_range=False).read(), values)
     with pytest.raises(halocline.Invalid, match="True or False"):
-        site.client.put(fresh(), scaled, valid_range="no")  # type: ignore[arg-type]
+        site.client.put(fresh(), scaled, valid_range="no")  # type: ignore[call-overload]
 
 
 @pytest.mark.parametrize("way", ["command", "nodes", "put"])

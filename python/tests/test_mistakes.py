@@ -82,7 +82,7 @@ def test_only_selections_can_be_read(sst: halocline.Array) -> None:
         (np.zeros((2, 3)), {"dims": ["x"]}, "differ in length"),
         (np.zeros((2, 3)), {"dims": ["x", "x"]}, "twice"),
         (np.zeros(3), {"dims": ["x"], "chunks": {"y": 1}}, "no dimension 'y'"),
-        (xr.Dataset({"sst": ("x", [1])}), {}, "one variable"),
+        (xr.Dataset({"sst": ((), 1)}), {}, "no variable lies along"),
         (xr.DataArray([1], {"x": [1j]}), {}, "coordinate 'x'"),
     ],
 )

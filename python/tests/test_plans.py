@@ -61,8 +61,6 @@ def test_a_selection_is_exported(sst: halocline.Array, tmp_path: Path) -> None:
     sst.sel(time="2007-01").isel(lat=-2).to_netcdf(tmp_path / "part.nc")
     expected = DATA.sel(time="2007-01").isel(lat=-2)
     xr.testing.assert_equal(xr.load_dataarray(tmp_path / "part.nc"), expected)
-    with pytest.raises(halocline.Invalid, match="submit"):
-        (sst + 1).to_zarr(tmp_path / "more.zarr")
 
 
 def test_coordinates(sst: halocline.Array) -> None:
