@@ -2,16 +2,21 @@
 
     python benchmarks/analysis.py ./lab --days 3653 --lats 180 --threads 8
 
-Both sides start from stored cells, and end with a small result in memory. Dask reads a raw
+Both sides start cold from stored cells, and end with a small result in memory. Dask reads a raw
 Zarr store whose chunks already span time, which suits most of these best. Install SciPy, flox and
-numbagg for it. Each time is given three times over, and every answer is compared.
+numbagg for it. Each time is given three times over, and every answer is compared. Dask's store is
+in `TMPDIR`, which should be on the cluster's disk.
 """
 
 import argparse
+import os
 import tempfile
 import time
 import warnings
 from collections.abc import Callable
+from functools import cache
+from importlib import import_module
+from pathlib import Path
 from typing import Any
 
 import dask
@@ -28,6 +33,43 @@ def pooled(x: Any) -> Any:
         return x.groupby("time.dayofyear").quantile(0.9, window=11)
     windows = x.rolling(time=11, center=True).construct("w").chunk(time=-1, w=-1)
     return windows.groupby("time.dayofyear").quantile(0.9, ["time", "w"])
+
+
+@cache
+def halving(lats: int) -> xr.Dataset:
+    """ESMF's weights for a mean over two cells by two."""
+    lat, lon = np.divmod(cells := np.arange(2 * lats * lats), 2 * lats)
+    lists = {"row": lat // 2 * lats + lon // 2 + 1, "col": cells + 1, "S": 0.25 + 0 * cells}
+    return xr.Dataset({name: ("n_s", it) for name, it in lists.items()})
+
+
+def regridded(x: Any) -> Any:
+    """On Dask it is a sparse product for each chunk of whole maps, as in xESMF."""
+    lats = x.sizes["lat"]
+    file, shape = halving(lats), (lats // 2, lats)
+    if isinstance(x, halocline.Plan):
+        target = xr.Dataset(coords={"lat": np.arange(shape[0]), "lon": np.arange(shape[1])})
+        return halocline.Regridder(x, target, weights=file)(x)
+    matrix = import_module("scipy.sparse").csr_array(
+        (file["S"], (file["row"] - 1, file["col"] - 1))
+    )
+
+    def product(maps: Any) -> Any:
+        return (matrix @ maps.reshape(len(maps), -1).T).T.reshape(-1, *shape).astype(maps.dtype)
+
+    cells = x.chunk(time=64, lat=-1, lon=-1).data
+    return xr.DataArray(
+        cells.map_blocks(product, chunks=(cells.chunks[0], *shape), dtype=x.dtype), dims=x.dims
+    )
+
+
+def evict(array: halocline.Array, folder: str) -> None:
+    """Drops both sides' stored cells from the page cache."""
+    array._session.call("POST", f"/v1/arrays/{array.name}/evict")
+    for path in filter(Path.is_file, Path(folder).rglob("*")):
+        with path.open("rb") as file:
+            os.fsync(file)
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 #: A result that is as large as the source is reduced, so that moving it to the client is not timed.
@@ -49,6 +91,11 @@ CASES: dict[str, Callable[[Any], Any]] = {
     "idxmax": lambda x: x.idxmax("lat"),
     "polyfit": lambda x: x.polyfit("time", 1).polyfit_coefficients,
     "regions": lambda x: x.groupby((x.lat // 9 * 99 + x.lon // 30).rename("region")).mean(),
+    "std": lambda x: x.std("time"),
+    "weighted": lambda x: x.weighted(1 + x.lat).std(["lat", "lon"]),
+    "cumprod": lambda x: (1 + (x - 15) / 999).cumprod("time").where(x.notnull()).max("time"),
+    "ewm": lambda x: x.rolling_exp(time=30).mean().max("time"),
+    "regrid": lambda x: regridded(x).max("time"),
 }
 
 
@@ -79,6 +126,7 @@ def main() -> None:
         for name in options.cases:
             times = []
             for _ in range(3):
+                evict(ours, folder)
                 start = time.perf_counter()
                 found = CASES[name](ours).submit("analysed", reuse=False).result().compute()
                 middle = time.perf_counter()
