@@ -139,7 +139,8 @@ pub struct Memory {
     pub rows: Budget,
     /// As `inputs`, for the bricks that go into those rows.
     pub folded_inputs: Budget,
-    /// Stored tiles that a holder keeps until all their voters have them. Nothing waits for it.
+    /// Stored tiles that a holder keeps until all their voters have them. It is used only while some
+    /// memory is [unreserved](Self::unreserved), and nothing waits for it.
     pub windows: Budget,
     /// Tiles from which a lost one is being rebuilt. Its holders wait only for `replies`.
     pub rebuilds: Budget,

@@ -140,7 +140,8 @@ impl Feed {
         if state.laggards.contains(&taker) {
             return Some(self.read(stretch.clone()));
         }
-        let _memory = self.local.memory.windows.try_reserve(stretch.memory_bytes());
+        let (memory, bytes) = (&self.local.memory, stretch.memory_bytes());
+        let _memory = memory.windows.try_reserve(bytes).filter(|_| memory.unreserved() > 0);
         let window = if _memory.is_some() { WINDOW } else { STRETCHES_AHEAD };
         if state.kept.len() >= window * self.lanes {
             if has_waited {

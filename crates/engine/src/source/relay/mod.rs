@@ -96,8 +96,8 @@ impl Relay {
             }
             Holder::There { run, peer, pace } => (*run, peer, pace),
         };
+        // Like shared reading, it is not throttled: three stretches at a time would leave the link idle.
         let asking = async {
-            let _turn = peers.throttle.turn(local.workers(), account.priority()).await;
             tokio::select! {
                 biased;
                 reply = peers.send(holder, GetRelayed { run, stretch, taker }, Some(account)) => reply.map_err(drop),
