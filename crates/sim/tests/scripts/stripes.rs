@@ -186,7 +186,7 @@ fn a_striped_source_is_relayed_by_its_holders() {
     play(&cluster, async |client, source| {
         let (first, ..) = striped(client, &source).await;
         let (_, job) = derive(client, &first, &json!([{"op": "abs"}])).await;
-        assert!(job.stats.counts["bytes_sent"] < first.schema.bytes() * 5 / 2, "{job:?}");
+        assert_eq!(job.stats.counts["copy_bytes_sent"], 0, "a voter had to borrow its tiles");
     });
 }
 
