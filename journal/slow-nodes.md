@@ -87,6 +87,19 @@ A witness now drops a reduction's total once no author waits for it (`Until::Unw
 Asking later gained too little, and made more calls count as hedges, so those few lines were not committed. A scan's totals and a stencil's boundaries are never cancelled, since other nodes will want them.
 Nor is the loser of a race for a shard, which was not built. With the wait above, that should nearly always be the slow node. Its work shows when it has recovered, and its copy saves a move.
 
+## With parity
+
+A keeper took each stretch from its holder's relay, and waited up to 5 s for it, even once that holder had been found slow and replaced. A row needs every member, so one disk held up each stripe that it was in.
+Keepers now go to another copy as soon as the holder is slow, and a holder whose window is full leaves a slow keeper behind. The simulator's shards never fill a window, so the second has no figure.
+These are multiples of a healthy cumsum's 7.2 s, on 12 simulated nodes, whose links cost nothing.
+
+| | A disk at a quarter | At a tenth | A stall | A small job beside a paused node |
+|---|---|---|---|---|
+| Before | 3.89 | 9.70 | 3.89 | 5.04 s |
+| **Going round the holder** | 1.33 | 1.33 | 1.34 | 0.44 s |
+
+That is 20 substitutes: four for the shards that the slow node holds, and two for each member of the stripe that it keeps, which dissolves.
+
 ## What to do next
 
 1. **Read less beside a slow node.** A substitute borrows from a replica's disk, and should share its reading. Why the others also share less is not known. Move a slow node's queued votes a few at a time, too.

@@ -147,6 +147,7 @@ impl Feed {
             if has_waited {
                 state.laggards.extend(state.kept[0].left.iter().filter(|&&voter| voter != taker));
             }
+            state.laggards.extend(self.voters.iter().filter(|&&it| self.local.peers.is_slow(it)));
             let unwanted = state.kept.iter().position(|it| it.left.is_subset(&state.laggards));
             state.kept.remove(unwanted.or(has_waited.then_some(0))?);
         }

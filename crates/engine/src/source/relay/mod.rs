@@ -4,7 +4,7 @@
 //! They make its bricks in the same order, and at the same [pace] as the job's other shards.
 //!
 //! None of this can change an answer. Tiles are checked when they are decoded, and a voter that gets
-//! nothing here uses any other copy.
+//! nothing here uses any other copy. So nobody waits here for a node that is known to be slow.
 
 mod feed;
 mod pace;
@@ -105,7 +105,11 @@ impl Relay {
                 () = sleep(PATIENCE + timeouts::SLOW_READ) => Err(()),
             }
         };
-        pace.in_turn(asking).await.ok()
+        tokio::select! {
+            biased;
+            () = peers.slowness(holder.id) => None,
+            tiles = pace.in_turn(asking) => tiles.ok(),
+        }
     }
 }
 

@@ -5,6 +5,7 @@ use std::{pin::pin, time::Duration};
 use fastrand::Rng;
 use futures::future::{Either::Left, join, join_all, select};
 use halocline_catalog::{Job, Version};
+use halocline_engine::Striping;
 use halocline_reference::Array;
 use halocline_sim::{Client, Cluster, Setup};
 use serde_json::{Value, json};
@@ -15,10 +16,14 @@ const DISK_TIME: Duration = Duration::from_millis(50);
 const NODES: usize = 12;
 
 fn cluster(disk_time: Duration) -> Cluster {
+    Cluster::new(setup(disk_time))
+}
+
+fn setup(disk_time: Duration) -> Setup {
     let mut setup = Setup { nodes: NODES, disk_time, dead_after: 600 * SECOND, ..Setup::new(0) };
     (setup.settings.brick_bytes, setup.settings.compress) = (Some(1024), false);
     setup.settings.lines = NODES;
-    Cluster::new(setup)
+    setup
 }
 
 /// Each has other cells, so that no job can reuse any work.
@@ -91,9 +96,37 @@ fn a_disk_that_stalls_in_mid_job_costs_little() {
 }
 
 #[test]
+fn stripes_do_not_wait_for_a_slow_or_a_stalled_disk() {
+    for is_stalled in [false, true] {
+        let mut setup = setup(DISK_TIME);
+        setup.settings.striping = Striping::Always;
+        let cluster = Cluster::new(setup);
+        play(&cluster, async |client, _| {
+            let (source, victim) = (upload(client).await, non_voter(&cluster).await);
+            let (healthy, _) = run(client, &source, &cumsum()).await;
+            let (source, machine) = (upload(client).await, &cluster.machines[victim]);
+            let harm = async {
+                if !is_stalled {
+                    return machine.set_disk_time(10 * DISK_TIME);
+                }
+                cluster.sleep(SECOND.mul_f64(healthy / 3.0)).await;
+                machine.set_stalled(true);
+            };
+            let ((harmed, _), ()) = join(run(client, &source, &cumsum()), harm).await;
+            machine.set_stalled(false);
+            machine.set_disk_time(Duration::ZERO);
+            assert!(harmed < 1.4 * healthy, "{harmed} s against {healthy} s");
+        });
+    }
+}
+
+#[test]
 fn a_small_job_goes_round_a_stalled_disk_or_a_paused_node_at_once() {
-    for is_paused in [false, true] {
+    let stripings = [Striping::Never, Striping::Always];
+    for (is_paused, striping) in [false, true].into_iter().flat_map(|it| stripings.map(|s| (it, s)))
+    {
         let mut setup = Setup::new(0);
+        setup.settings.striping = striping;
         (setup.settings.brick_bytes, setup.settings.lines) = (Some(256), NODES);
         let cluster = Cluster::new(setup);
         play(&cluster, async |client, source| {
