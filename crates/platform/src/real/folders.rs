@@ -27,7 +27,7 @@ pub(super) fn lock(dirs: &[PathBuf], workers: &Arc<Threads>) -> Result<Vec<Given
         match Locked::new(&dirs[number]) {
             Ok(folder) => {
                 let disk = Arc::new(folder.disk(workers.clone(), number));
-                Ok(Ok(Arc::new(NamedDisk(disk, workers.meter.clone()))))
+                Ok(Ok(Arc::new(NamedDisk(disk, workers.meter.at(number)))))
             }
             Err(cause) if cause.kind() == io::ErrorKind::WouldBlock => Err(error!(
                 Conflict,

@@ -68,7 +68,7 @@ impl Threads {
             io: Pool::new("io", (8 * cores).clamp(12, 128), None),
             disks: (0..disks).map(disk).collect(),
             windows: OnceLock::new(),
-            meter: DiskMeter::default(),
+            meter: DiskMeter::new(disks),
         }
     }
 
@@ -83,7 +83,7 @@ impl Threads {
 
     /// Queues a read of bytes that a job will soon need.
     pub fn read_ahead(&self, disk: usize, priority: Priority, read: Task) {
-        let meter = self.meter.clone();
+        let meter = self.meter.at(disk);
         // Its bytes are counted when the reader takes them.
         let timed = move || {
             let _call = meter.call(0);

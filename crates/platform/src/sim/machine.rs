@@ -112,7 +112,7 @@ impl Machine {
         let rng = Mutex::new(self.hardware.lock().rng.fork());
         let (net, addr) = (self.net.clone(), self.addr.clone());
         let host = Arc::new(SimHost { hardware, booted, booted_after: time, life: life.clone() });
-        let disk_meter = DiskMeter::default();
+        let disk_meter = DiskMeter::new(self.drives.len());
         Ok(Platform {
             disk: self.mount(&host, &disk_meter)?,
             host,
@@ -132,15 +132,15 @@ impl Machine {
 
     /// Mounts its drives, in another order each time.
     fn mount(&self, host: &Arc<SimHost>, meter: &DiskMeter) -> Result<Arc<dyn Disk>> {
-        let mount = |drive: &Drive| -> Arc<dyn Disk> {
-            Arc::new(NamedDisk(drive.mount_on(Some(host.clone())), meter.clone()))
+        let mount = |number, drive: &Drive| -> Arc<dyn Disk> {
+            Arc::new(NamedDisk(drive.mount_on(Some(host.clone())), meter.at(number)))
         };
         if let [only] = &self.drives[..] {
-            return Ok(mount(only));
+            return Ok(mount(0, only));
         }
         let give = |(number, drive)| {
             let name = format!("/disk{number}");
-            Given { mount: name.clone(), name, disk: Ok(mount(drive)) }
+            Given { mount: name.clone(), name, disk: Ok(mount(number, drive)) }
         };
         let mut given = Vec::from_iter(self.drives.iter().enumerate().map(give));
         self.hardware.lock().rng.shuffle(&mut given);

@@ -40,7 +40,7 @@ impl Workers for SimWorkers {
         let now = Instant::now();
         let done_at = now.max(self.disk_free_at.lock()[disk]) + *self.disk_time.lock();
         self.disk_free_at.lock()[disk] = done_at;
-        self.spawn_after(done_at - now, task);
+        self.spawn_after(disk, done_at - now, task);
     }
 
     fn spawn_read(&self, disk: usize, share: Share, task: Task) {
@@ -65,15 +65,16 @@ impl Workers for SimWorkers {
     }
 
     fn spawn_io(&self, task: Task) {
-        self.spawn_after(Duration::ZERO, task);
+        self.spawn_after(0, Duration::ZERO, task);
     }
 }
 
 impl SimWorkers {
-    fn spawn_after(&self, wait: Duration, task: Task) {
+    fn spawn_after(&self, disk: usize, wait: Duration, task: Task) {
         let life = self.life.clone();
         // The drive itself takes no time, so the wait stands for a call to it.
-        let call = (!wait.is_zero() || *self.is_stalled.borrow()).then(|| self.disk_meter.call(0));
+        let call = (!wait.is_zero() || *self.is_stalled.borrow())
+            .then(|| self.disk_meter.at(disk).call(0));
         let run = move || {
             drop(call);
             if !life.is_cancelled() {

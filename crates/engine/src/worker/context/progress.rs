@@ -295,7 +295,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_task_starts_again_only_if_it_fell_short_and_its_number_has_risen() {
-        let progress = RunProgress::new(Stopwatch::new(1), DiskMeter::default());
+        let progress = RunProgress::new(Stopwatch::new(1), DiskMeter::new(1));
         let starts = |count| progress.accept([(7, ((1, count), ShardTask::Compute))].into()).len();
         assert_eq!([starts(1), starts(1), starts(2)], [1, 0, 0]);
         assert!(progress.is_busy());
