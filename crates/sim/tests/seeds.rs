@@ -1,8 +1,8 @@
 //! A quick set of seeds. `halocline-sim run` runs more, and `halocline-sim replay` explains one.
 
 use halocline_sim::{
-    DISK_SEEDS, run, run_analyses, run_flawed, run_flawed_analyses, run_flawed_statistics,
-    run_statistics,
+    DISK_SEEDS, SHARING_SEEDS, STRIPE_SEEDS, run, run_analyses, run_flawed, run_flawed_analyses,
+    run_flawed_statistics, run_statistics,
 };
 
 #[test]
@@ -39,7 +39,8 @@ fn the_first_seeds_keep_them_in_analyses_while_a_node_miscalculates() {
 
 #[test]
 fn the_first_seeds_with_several_disks_keep_them() {
-    for seed in DISK_SEEDS.take(12) {
+    let kinds = [0, SHARING_SEEDS, STRIPE_SEEDS];
+    for seed in DISK_SEEDS.take(4).flat_map(|seed| kinds.map(|kind| kind + seed)) {
         println!("seed {seed}");
         assert!(run(seed).commits > 0);
     }

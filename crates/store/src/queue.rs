@@ -7,7 +7,7 @@ use halocline_core::{Result, ShardId};
 use halocline_platform::Share;
 use tokio::{sync::watch, time::Instant};
 
-use crate::{Reach, Store, Stretch, shards::folder};
+use crate::{Brick, Reach, Store, Stretch, shards::folder};
 
 /// With less than this left to do, any disk is about to stand idle.
 const BUSY_BYTES: u64 = 1 << 20;
@@ -30,8 +30,8 @@ const FAST_RATE: f64 = 100e6;
 
 /// The work that the disk and the cores have now, and have lately had.
 pub struct Load {
-    /// By job, the bytes that are being read or written, or wait to be.
-    waiting: BTreeMap<u64, u64>,
+    /// By job and disk, the bytes that are being read or written, or wait to be.
+    waiting: BTreeMap<(u64, usize), u64>,
     /// The turns on a core that are under way, or wait to be.
     steps: usize,
     cores: usize,
@@ -58,16 +58,16 @@ impl Load {
         }
     }
 
-    /// A job's work for the disk, as a multiple of what keeps that busy.
-    pub fn backlog(&self, job: u64) -> f64 {
-        let least = (BUSY_BYTES * self.disks as u64) as f64;
-        let enough = (self.busy_rate() * BUSY_TIME.as_secs_f64()).max(least);
-        self.waiting.get(&job).map_or(0.0, |&bytes| bytes as f64 / enough)
+    /// A job's work for a disk, as a multiple of what keeps that busy.
+    pub fn backlog(&self, job: u64, disk: usize) -> f64 {
+        let enough = (self.busy_rate() * BUSY_TIME.as_secs_f64()).max(BUSY_BYTES as f64);
+        self.waiting.get(&(job, disk)).map_or(0.0, |&bytes| bytes as f64 / enough)
     }
 
     /// The same for all other jobs together.
-    pub fn backlog_besides(&self, job: u64) -> f64 {
-        self.waiting.keys().filter(|&&other| other != job).map(|&other| self.backlog(other)).sum()
+    pub fn backlog_besides(&self, job: u64, disk: usize) -> f64 {
+        let others = self.waiting.keys().filter(|&&(other, at)| other != job && at == disk);
+        others.map(|&(other, _)| self.backlog(other, disk)).sum()
     }
 
     /// Whether it is the disk that holds work up, and not the cores.
@@ -84,11 +84,12 @@ impl Load {
     }
 
     fn is_disk_fast(&self) -> bool {
-        self.busy_rate() >= FAST_RATE * self.disks as f64
+        self.busy_rate() >= FAST_RATE
     }
 
+    /// Of each disk.
     fn busy_rate(&self) -> f64 {
-        self.rate / self.disk_busy.max(RESTING)
+        self.rate / self.disk_busy.max(RESTING) / self.disks as f64
     }
 
     fn averages(&self) -> [f64; 3] {
@@ -110,17 +111,18 @@ impl Load {
 /// A job's bytes count as waiting until this is dropped.
 struct AtDisk {
     load: watch::Sender<Load>,
-    job: u64,
+    /// The job and the disk.
+    queue: (u64, usize),
     bytes: u64,
 }
 
 impl AtDisk {
-    fn new(load: &watch::Sender<Load>, job: u64, bytes: u64) -> Self {
+    fn new(load: &watch::Sender<Load>, queue: (u64, usize), bytes: u64) -> Self {
         load.send_if_modified(|load| {
-            *load.settle().waiting.entry(job).or_default() += bytes.max(LEAST_TASK_BYTES);
+            *load.settle().waiting.entry(queue).or_default() += bytes.max(LEAST_TASK_BYTES);
             false
         });
-        Self { load: load.clone(), job, bytes }
+        Self { load: load.clone(), queue, bytes }
     }
 }
 
@@ -129,7 +131,7 @@ impl Drop for AtDisk {
         self.load.send_modify(|load| {
             load.settle().rate += self.bytes as f64 / MEMORY.as_secs_f64();
             let waited = self.bytes.max(LEAST_TASK_BYTES);
-            load.waiting.entry(self.job).and_modify(|bytes| *bytes -= waited);
+            load.waiting.entry(self.queue).and_modify(|bytes| *bytes -= waited);
             load.waiting.retain(|_, bytes| *bytes > 0);
         });
     }
@@ -170,8 +172,9 @@ impl Store {
         T: Send + 'static,
         F: FnOnce() -> T + Send + 'static,
     {
-        let waiting = AtDisk::new(&self.load, share.job, bytes);
-        self.platform.workers.disk(self.platform.disk.number_of(&folder(shard)), share, move || {
+        let disk = self.platform.disk.number_of(&folder(shard));
+        let waiting = AtDisk::new(&self.load, (share.job, disk), bytes);
+        self.platform.workers.disk(disk, share, move || {
             let _waiting = waiting;
             work()
         })
@@ -183,12 +186,17 @@ impl Store {
         stretch: Arc<Stretch>,
         reach: Reach,
     ) -> impl Future<Output = Result<Vec<Bytes>>> + Send + use<> {
-        let share = stretch.account.share;
-        let waiting = AtDisk::new(&self.load, share.job, stretch.memory_bytes());
-        self.platform.workers.read(self.platform.disk.number_of(&stretch.path), share, move || {
+        let (share, disk) = (stretch.account.share, self.platform.disk.number_of(&stretch.path));
+        let waiting = AtDisk::new(&self.load, (share.job, disk), stretch.memory_bytes());
+        self.platform.workers.read(disk, share, move || {
             let _waiting = waiting;
             stretch.read(reach)
         })
+    }
+
+    /// Which of the node's disks has a brick. It does not block.
+    pub fn disk_of(&self, brick: &Brick) -> usize {
+        self.platform.disk.number_of(brick.path(0))
     }
 
     /// The load, which counts as changed whenever the disk has finished something.
@@ -206,8 +214,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_fast_disk_is_the_limit_only_while_cores_have_time_to_spare() {
         let load = watch::Sender::new(Load::new(2, 1));
-        let (_read, _step) = (AtDisk::new(&load, 1, BUSY_BYTES), OnCore::new(&load));
-        drop(AtDisk::new(&load, 1, 1 << 40));
+        let (_read, _step) = (AtDisk::new(&load, (1, 0), BUSY_BYTES), OnCore::new(&load));
+        drop(AtDisk::new(&load, (1, 0), 1 << 40));
         sleep(2 * MEMORY).await;
         assert!(load.borrow().is_disk_bound());
         let second_step = OnCore::new(&load);
@@ -221,7 +229,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_slow_disk_is_the_limit_whenever_it_is_busy() {
         let load = watch::Sender::new(Load::new(1, 1));
-        let (read, _step) = (AtDisk::new(&load, 1, BUSY_BYTES), OnCore::new(&load));
+        let (read, _step) = (AtDisk::new(&load, (1, 0), BUSY_BYTES), OnCore::new(&load));
         sleep(2 * MEMORY).await;
         assert!(load.borrow().is_disk_bound());
         drop(read);
@@ -237,7 +245,7 @@ mod tests {
             let load = watch::Sender::new(Load::new(1, 1));
             let _step = OnCore::new(&load);
             sleep(computing).await;
-            (0..10).for_each(|_| drop(AtDisk::new(&load, 1, bytes)));
+            (0..10).for_each(|_| drop(AtDisk::new(&load, (1, 0), bytes)));
             assert_eq!(load.borrow().is_reading_cheap(), is_cheap);
         }
     }
@@ -245,13 +253,21 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn each_job_has_its_own_backlog_and_a_fast_disk_needs_a_longer_one() {
         let load = watch::Sender::new(Load::new(2, 1));
-        let _write = AtDisk::new(&load, 1, 2 * BUSY_BYTES);
-        assert_eq!([1, 2].map(|job| load.borrow().backlog(job)), [2.0, 0.0]);
-        assert_eq!([1, 2].map(|job| load.borrow().backlog_besides(job)), [0.0, 2.0]);
+        let _write = AtDisk::new(&load, (1, 0), 2 * BUSY_BYTES);
+        assert_eq!([1, 2].map(|job| load.borrow().backlog(job, 0)), [2.0, 0.0]);
+        assert_eq!([1, 2].map(|job| load.borrow().backlog_besides(job, 0)), [0.0, 2.0]);
         for _ in 0..1000 {
-            let _read = AtDisk::new(&load, 2, 4 * BUSY_BYTES);
+            let _read = AtDisk::new(&load, (2, 0), 4 * BUSY_BYTES);
             sleep(BUSY_TIME).await;
         }
-        assert!((0.49..0.51).contains(&load.borrow().backlog(1)));
+        assert!((0.49..0.51).contains(&load.borrow().backlog(1, 0)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_busy_disk_does_not_hide_an_idle_one() {
+        let load = watch::Sender::new(Load::new(2, 2));
+        let _write = AtDisk::new(&load, (1, 1), 8 * BUSY_BYTES);
+        assert_eq!([0, 1].map(|disk| load.borrow().backlog(1, disk)), [0.0, 8.0]);
+        assert_eq!([0, 1].map(|disk| load.borrow().backlog_besides(2, disk)), [0.0, 8.0]);
     }
 }

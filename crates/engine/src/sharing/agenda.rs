@@ -2,7 +2,7 @@
 //!
 //! A stretch is *due* once its pass has begun and is within a [window](WINDOW_BYTES) of it. The link
 //! takes stretches that another voter has read: the due ones, and then the next while memory lasts.
-//! The disk reads, in this order:
+//! Each disk reads its own bricks' stretches, in this order:
 //!
 //! 1. At once, the due stretches that were dealt to this node, and any that a pass has waited too
 //!    long for. While the cores are the limit it reads all due ones, and nothing is shared.
@@ -58,6 +58,8 @@ pub struct Rank {
 
 pub struct Pass {
     needs: VecDeque<Need>,
+    /// Which of the node's disks has its brick.
+    disk: usize,
     /// How many it has been handed, and how many of the rest are due.
     handed: usize,
     due: usize,
@@ -69,14 +71,18 @@ pub struct Pass {
 }
 
 impl Pass {
-    pub fn new(needs: VecDeque<Need>, may_preload: bool) -> Self {
-        Self { needs, handed: 0, due: 0, waiting: None, may_preload, is_preloaded: false }
+    pub fn new(needs: VecDeque<Need>, disk: usize, may_preload: bool) -> Self {
+        Self { needs, disk, handed: 0, due: 0, waiting: None, may_preload, is_preloaded: false }
     }
 
     /// The most that its due stretches and those in its hands can take.
     pub fn memory_bytes(&self) -> u64 {
         let sizes = self.needs.iter().map(Need::bytes);
         (WINDOW_BYTES + HANDFUL_BYTES + 2 * sizes.clone().max().unwrap_or(0)).min(sizes.sum())
+    }
+
+    fn is_shared_on(&self, disk: usize) -> bool {
+        self.disk == disk && !self.is_preloaded
     }
 
     /// Its next stretches, up to the one with which they reach so many bytes.
@@ -175,9 +181,11 @@ impl Agenda {
         if shares {
             self.claim_own();
             self.use_link();
-            self.claim_others();
-            while self.has_spare_time(1.0) && self.read_early() {}
-            self.read_again();
+            let disks = 0..self.local.workers().disks();
+            disks.clone().for_each(|disk| self.claim_others(disk));
+            // They take turns, since they share the memory for it.
+            while disks.clone().filter(|&disk| self.read_early(disk)).count() > 0 {}
+            disks.for_each(|disk| self.read_again(disk));
             self.due().for_each(|(need, reporter)| need.find(&reporter));
             self.near().for_each(|(need, reporter)| need.find(&reporter));
         }
@@ -187,6 +195,12 @@ impl Agenda {
     /// The due stretches that may be shared, the most urgent first.
     fn due(&mut self) -> impl Iterator<Item = Step<'_>> {
         let shared = self.passes.iter_mut().filter(|(_, pass)| !pass.is_preloaded);
+        shared.flat_map(|(&rank, pass)| pass.due(rank, &self.reports))
+    }
+
+    /// Those of them that one disk has.
+    fn due_on(&mut self, disk: usize) -> impl Iterator<Item = Step<'_>> {
+        let shared = self.passes.iter_mut().filter(move |(_, pass)| pass.is_shared_on(disk));
         shared.flat_map(|(&rank, pass)| pass.due(rank, &self.reports))
     }
 
@@ -209,14 +223,14 @@ impl Agenda {
 
     /// Whether the job's [backlog](Load::backlog) is under this, and another read may start. Many disks
     /// can read while their writes wait, so two reads may also run whenever every pass is waiting.
-    fn has_spare_time(&self, backlog: f64) -> bool {
+    fn has_spare_time(&self, disk: usize, backlog: f64) -> bool {
         let all_wait = || self.passes.values().all(|pass| pass.due == 0 || pass.waiting.is_some());
-        (self.free_reads() > 0 && self.backlog() < backlog)
+        (self.free_reads() > 0 && self.backlog(disk) < backlog)
             || (self.reports.reads() < 2 && all_wait())
     }
 
-    fn backlog(&self) -> f64 {
-        self.load.borrow().backlog(self.job.0)
+    fn backlog(&self, disk: usize) -> f64 {
+        self.load.borrow().backlog(self.job.0, disk)
     }
 
     /// A slow reader holds a pass up for only so long, even if the disk never has spare time.
@@ -270,19 +284,24 @@ impl Agenda {
         }
     }
 
-    fn claim_others(&mut self) {
-        if self.has_spare_time(CLAIMING_BACKLOG) && !self.local.peers.is_slow(self.local.me().id) {
+    fn claim_others(&mut self, disk: usize) {
+        if self.has_spare_time(disk, CLAIMING_BACKLOG)
+            && !self.local.peers.is_slow(self.local.me().id)
+        {
             let free =
                 self.local.workers().reads().div_ceil(3).saturating_sub(self.count(Claiming));
-            let unclaimed = self.due().filter(|(need, _)| need.open() == Some(Unclaimed));
+            let unclaimed = self.due_on(disk).filter(|(need, _)| need.open() == Some(Unclaimed));
             unclaimed.take(free).for_each(|(need, reporter)| need.claim(&reporter));
         }
     }
 
-    /// Claims the next of this node's stretches that is not due. False if there is none, or no room.
-    fn read_early(&mut self) -> bool {
+    /// Claims the next of this node's stretches that is not due. False if there is none, or no time or room.
+    fn read_early(&mut self, disk: usize) -> bool {
+        if !self.has_spare_time(disk, 1.0) {
+            return false;
+        }
         let shared =
-            self.passes.iter_mut().filter(|(rank, pass)| rank.is_output && !pass.is_preloaded);
+            self.passes.iter_mut().filter(|(rank, pass)| rank.is_output && pass.is_shared_on(disk));
         let mut later = shared.flat_map(|(&rank, pass)| pass.later(rank, &self.reports));
         let next = later.find(|(need, _)| need.open() == Some(Unclaimed) && need.is_own());
         let Some((need, reporter)) = next else { return false };
@@ -294,12 +313,12 @@ impl Agenda {
     }
 
     /// Reads what is least likely to come soon in another way. Only an idle disk races the link.
-    fn read_again(&mut self) {
-        while self.has_spare_time(1.0) {
-            let is_idle = self.backlog() == 0.0;
+    fn read_again(&mut self, disk: usize) {
+        while self.has_spare_time(disk, 1.0) {
+            let is_idle = self.backlog(disk) == 0.0;
             // Time that other jobs can use is not spare, except to a job that goes ahead of them.
-            let is_wanted = self.load.borrow().backlog_besides(self.job.0) >= 1.0;
-            let allowed = self.due().filter(|(need, _)| !is_wanted || need.is_urgent());
+            let is_wanted = self.load.borrow().backlog_besides(self.job.0, disk) >= 1.0;
+            let allowed = self.due_on(disk).filter(|(need, _)| !is_wanted || need.is_urgent());
             let ranked = allowed.filter_map(|(need, reporter)| match need.open()? {
                 Claiming => Some((0, need, reporter)),
                 Unclaimed => Some((1, need, reporter)),

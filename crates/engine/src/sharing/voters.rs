@@ -63,7 +63,8 @@ impl Voters {
         };
         let turns = hash.number() as usize % self.nodes.len()..;
         let needs = numbers.chunks(stretch_length(brick.contents())).zip(turns).map(need);
-        let pass = Pass::new(needs.collect(), brick.is_worth_preloading(&numbers));
+        let disk = self.local.store.disk_of(brick);
+        let pass = Pass::new(needs.collect(), disk, brick.is_worth_preloading(&numbers));
         let memory = pass.memory_bytes();
         (self.scheduler.announce(&self, pass), memory)
     }
