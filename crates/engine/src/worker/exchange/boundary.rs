@@ -2,6 +2,7 @@
 
 use halocline_core::{DType, Digest, Region, Result, copy_cells, ensure};
 use halocline_kernels::tile;
+use halocline_platform::DIRECT_ALIGN;
 use halocline_store::Buffer;
 
 use crate::wire::{EncodedCells, Fingerprints, StoredTile};
@@ -81,8 +82,9 @@ impl Boundary {
         Digest::of_value(&Vec::from_iter(self.bands.iter().map(|band| band.hash)))
     }
 
+    /// The memory that it takes. Even a tiny band's buffer has room to be aligned in.
     pub fn bytes(&self) -> usize {
-        let cells: usize = self.bands.iter().map(|band| band.cells.len()).sum();
+        let cells: usize = self.bands.iter().map(|band| band.cells.len() + DIRECT_ALIGN).sum();
         cells + size_of_val(&self.fingerprints.0[..])
     }
 
