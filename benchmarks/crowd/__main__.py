@@ -3,9 +3,10 @@
 import argparse
 from pathlib import Path
 
-from . import everyone, jobs, lab, nodes, readers, versions
+from . import bricks, everyone, jobs, lab, nodes, readers, versions
 
 CROWDS = {
+    "bricks": bricks.run,
     "everyone": everyone.run,
     "jobs": jobs.run,
     "nodes": nodes.run,

@@ -87,7 +87,8 @@ def empty(binary: Path) -> Iterator[Lab]:
         try:
             yield lab
         finally:
-            lab.run("down")
+            if (lab.folder / "cluster.json").exists():
+                lab.run("down")
 
 
 def until(happened: Callable[[], bool], pause: float = 0.5) -> float:
