@@ -67,7 +67,9 @@ fn check_stripe(cluster: &Cluster, cells: StageId, at: &Located, stripe: &Stripe
 }
 
 fn read_folder(machine: &Machine, path: &str) -> Result<Folder> {
-    let disk = machine.drive().mount();
+    let mut disks = machine.drives().iter().map(|drive| drive.mount());
+    let disk = disks.find(|disk| disk.list(path).is_ok());
+    let disk = disk.ok_or_else(|| error!(Corrupt, "no drive has {path}"))?;
     let read = |name: String| {
         let file = disk.open(&format!("{path}/{name}"), Access::Read)?;
         let mut bytes = vec![0; file.size()? as usize];
