@@ -1,6 +1,6 @@
 # Copies on different hosts
 
-**Problem.** A node takes one folder, so a server with eight disks runs eight nodes. Three of them could hold every copy of a brick, or three voters, and `status` said nothing.
+**Problem.** A node took one folder, so a server with eight disks ran eight nodes. Three of them could hold every copy of a brick, or three voters, and `status` said nothing.
 
 | What is a host? | Verdict |
 |---|---|
@@ -15,4 +15,4 @@ Nine processes on three loopback addresses spread their copies and voters unaske
 
 As with racks, copies are kept apart only while no node gets more than twice its share. So hosts of eight, eight and one node still share, and `status` says so.
 
-**Next.** A node with several disks, and the boot id as a second sign of one machine.
+**Next.** A node now takes [several disks](disks.md). Left is the boot id as a second sign of one machine.
