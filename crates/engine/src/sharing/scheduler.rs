@@ -170,7 +170,9 @@ impl Reporter<'_> {
         let (events, &Self { rank, number, .. }) = (self.reports.events.clone(), self);
         let reporting = tokio::spawn(async move {
             let event = Event::Reported(number, step.await);
-            drop(events.upgrade().map(|events| events.send((rank, event))));
+            if let Some(events) = events.upgrade() {
+                drop(events.send((rank, event)));
+            }
         });
         Task(reporting.abort_handle())
     }
