@@ -48,15 +48,13 @@ What stands between this and the targets, from each node's disk and link sampled
 
 ## What must come before it is turned on
 
-1. **Rot that changes no cell.** In one packed tile, 341 of 123,592 flipped bits decoded to the same cells. The scrub and `verify` pass such a holder, but its bytes no longer fit the parity.
-   A rebuild sees that and leaves the tile out, so that tile's row survives one loss fewer, and a lost parity can never be folded again. A leftover copy that another encoder wrote does the same.
-   Record the hash of each stored tile with the holder's brick, and check it in the scrub, in `verify` and after each move.
-2. **An independent decoder** in the simulator. `copies.rs` now only counts places. Then thousands of seeds, the history check, a recovery with stripes, and forced stripes in a share of all tests.
+1. **Rot that changes no cell** is [found and mended](parity-faults.md).
+2. **The fault tests** pass, with [an independent decoder](parity-faults.md).
 3. **Reuse** is built, and [a night costs the last rows](precedents.md).
 4. **Who gets it:** `--protect`, `halocline protect`, the rule by links and disks, and the protection and bytes on disk in `info`. A job still reserves room for three copies.
 5. **Groups are not stored.** They follow from the live nodes, and repair and growth ignore them, so the sets of three nodes whose loss is fatal will accumulate.
-   A stripe that commits after several drains were accepted can also leave one of them with nowhere to go.
+   That needs 24 nodes or more, and three losses at once. A cluster that shrinks below a stripe's width by deaths cannot repair it, and nothing converts it to copies unasked.
 6. **Memory.** Rows and rebuilding have budgets of 5/16 and 2/16 of `--memory`, on top of the others. A holder's windows are in no budget, and each can take 20 MB.
-7. **Pictures** (`reader/sample.rs`) fail while a holder is down. Each run of a degraded read asks the catalog and fetches its row's index again.
+7. **Pictures** are rebuilt while a holder is down, and a node fetches a row's index once for all its readers.
 8. **Speed.** A scan that uses the tree reads a striped brick again for its total. On a striped source, any of the three voters may be the one to summarise a brick, and not just its holder.
    Planning ignores slow nodes' paces. Reads with nodes down, repair and kills in mid-job have not been timed.

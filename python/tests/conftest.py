@@ -17,6 +17,19 @@ import halocline
 #: So small that carries and halos cross between nodes even in small arrays.
 BRICK_BYTES = 64 << 10
 
+#: In these files the shared cluster gives parity to every output that has enough shards.
+WITH_PARITY = {
+    "test_analysis.py",
+    "test_arithmetic.py",
+    "test_calculations.py",
+    "test_exports.py",
+    "test_operations.py",
+    "test_pictures.py",
+    "test_plans.py",
+    "test_selection.py",
+    "test_zarr.py",
+}
+
 
 @dataclass(frozen=True)
 class Cluster:
@@ -58,10 +71,24 @@ def started(folder: Path, *flags: object, nodes: int = 5) -> Iterator[Cluster]:
 
 
 @pytest.fixture(scope="session")
-def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    """The cluster that tests share. They must not harm it."""
+def cluster_with_copies(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     with started(tmp_path_factory.mktemp("cluster"), "--brick-bytes", BRICK_BYTES) as running:
         yield running
+
+
+@pytest.fixture(scope="session")
+def cluster_with_parity(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    flags = ("--brick-bytes", BRICK_BYTES, "--striping", "always")
+    with started(tmp_path_factory.mktemp("cluster"), *flags, nodes=6) as running:
+        yield running
+
+
+@pytest.fixture(scope="module")
+def cluster(request: pytest.FixtureRequest) -> Cluster:
+    """The cluster that tests share. They must not harm it."""
+    kind = "parity" if request.path.name in WITH_PARITY else "copies"
+    shared: Cluster = request.getfixturevalue(f"cluster_with_{kind}")
+    return shared
 
 
 @pytest.fixture
@@ -71,7 +98,7 @@ def own_cluster(tmp_path: Path) -> Iterator[Cluster]:
         yield running
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def client(cluster: Cluster) -> Iterator[halocline.Client]:
     """The administrator's client of the shared cluster."""
     with halocline.connect(cluster.dir) as connected:
