@@ -9,6 +9,7 @@ use std::{
 };
 
 use fastrand::Rng;
+use halocline_engine::{Sharing, Striping};
 use halocline_platform::sim::{DiskFaults, Machine};
 use halocline_reference::Array;
 use halocline_sim::{Cluster, Setup};
@@ -69,6 +70,14 @@ fn busy_replicas_each_read_a_brick_once_for_its_boundary_and_once_for_its_output
 #[test]
 fn busy_replicas_each_read_a_brick_once_for_a_mean() {
     assert_reads_at_most(3.1, &busy(), [16, 64, 96], &mean());
+}
+
+#[test]
+fn holders_of_a_stripe_read_nothing_for_their_totals() {
+    let mut setup = Setup::new(0);
+    (setup.settings.striping, setup.settings.sharing) = (Striping::Always, Sharing::Always);
+    setup.settings.brick_bytes = Some(4 << 10);
+    assert_reads_at_most(1.2, &Cluster::new(setup), [32, 48, 48], &cumsum());
 }
 
 #[test]

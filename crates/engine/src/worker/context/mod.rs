@@ -17,7 +17,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use halocline_core::{BrickId, Choice, Counter, Digest, Placement, Result, ensure};
+use halocline_core::{BrickId, Choice, Counter, Digest, Peer, Placement, Result, ensure};
 use halocline_platform::{Account, Priority, Stopwatch};
 use tokio_util::sync::CancellationToken;
 
@@ -116,6 +116,14 @@ impl Context {
 
     pub fn has_resumed(&self) -> bool {
         self.has_resumed.load(SeqCst)
+    }
+
+    /// The replicas to ask for a brick's total in a scan. A holder comes first, since it reads the brick anyway.
+    pub fn summarisers(&self, brick: BrickId) -> Vec<Peer> {
+        let mut nodes = self.routes.replicas(brick);
+        let holder = self.stripes.holder(self.plan.layout().shard_of(brick));
+        nodes.sort_by_key(|node| Some(node.id) != holder);
+        nodes
     }
 
     /// Those with whom this node may share the reading of a brick.

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use halocline_core::{Placement, Result};
+use halocline_core::{NodeId, Placement, Result};
 use halocline_platform::Account;
 
 use crate::{
@@ -57,6 +57,16 @@ impl Stripes {
 
     pub fn of(&self, shard: u32) -> Option<&StripePlan> {
         self.plans.get(&shard).map(AsRef::as_ref)
+    }
+
+    pub fn holder(&self, shard: u32) -> Option<NodeId> {
+        let plan = self.of(shard)?;
+        Some(plan.nodes[plan.stripe.place_of(shard)?])
+    }
+
+    /// How many shards are in stripes, in the whole cluster.
+    pub fn members(&self) -> usize {
+        self.plans.len()
     }
 
     /// Prepares one of a shard's bricks. If the shard has a relay, it also [gets a lane](Relay::enter).

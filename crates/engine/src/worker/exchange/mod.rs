@@ -10,6 +10,7 @@
 //! A halo that is one cell wide comes from the brick's stored [rim](rims), and takes no reading.
 //! A replica that stores whole columns along time makes their carries itself ([`local_carries`]).
 //! In any other large scan, a [`queue`] lets a brick's total and its output share one reading.
+//! A stripe's holders can often do without those passes ([`held_totals`]).
 //!
 //! The exchange is recursive, because a summary is a pass too: the boundary of a smoothed fill needs
 //! that fill's carry. So [`Exchange::inputs`], [`launch`], the tree and the three kinds of operator
@@ -20,6 +21,7 @@ mod answers;
 mod boundary;
 mod checkpoints;
 mod estimate;
+mod held_totals;
 mod launch;
 mod local_carries;
 mod memo;
@@ -43,6 +45,7 @@ use halocline_core::{Action, BrickId, Digest, Operator, Region, Result, error};
 
 pub use self::{
     answers::AnswerMemo,
+    held_totals::OwedTotal,
     launch::{Launched, Purpose},
     local_carries::{ColumnTurn, PromisedTotal},
     memo::{Memo, Until, Weigh},
@@ -51,6 +54,7 @@ pub use self::{
 };
 use self::{
     answers::Answers,
+    held_totals::HeldTotals,
     local_carries::LocalCarries,
     overflow::Overflow,
     queue::BrickQueue,
@@ -85,6 +89,7 @@ pub struct Exchange {
     tables: Tables,
     local_carries: Option<LocalCarries>,
     queue: Option<BrickQueue>,
+    held_totals: Option<HeldTotals>,
 }
 
 /// When the cells of a brick's halos, and of its carries along time, are fetched. Their hashes always come at once.
@@ -107,8 +112,10 @@ impl Exchange {
         let answers = Answers::new(context.clone(), memo);
         let tables = Tables::new(context.clone(), plan.clone(), answers.clone());
         let local_carries = LocalCarries::of(&context, &plan);
+        let queue = BrickQueue::of(&context, &plan).filter(|_| local_carries.is_none());
         Self {
-            queue: BrickQueue::of(&context, &plan).filter(|_| local_carries.is_none()),
+            held_totals: queue.as_ref().and_then(|queue| HeldTotals::of(&context, &plan, queue)),
+            queue,
             tables,
             local_carries,
             overflow: Overflow::new(context.clone()),
@@ -247,10 +254,15 @@ impl Exchange {
     /// Passes the totals that a brick's pass is about to find to the next brick in its column, and
     /// to any other node that asks the tree for them.
     pub fn hand_on(self: &Arc<Self>, turn: ColumnTurn, totals: Vec<PromisedTotal>) {
-        for total in &totals {
-            ScanOperator::new(self, total.operator).offer(turn.brick(), total);
-        }
+        self.offer(turn.brick(), &totals);
         turn.hand_on(totals);
+    }
+
+    /// The same for the tree alone.
+    pub fn offer(self: &Arc<Self>, brick: BrickId, totals: &[PromisedTotal]) {
+        for total in totals {
+            ScanOperator::new(self, total.operator).offer(brick, total);
+        }
     }
 
     /// Answers another node's request for a total, a carry or a reduction's results.

@@ -148,7 +148,7 @@ impl<'a> ColumnTree<'a> {
         let (nodes, for_one) = if let Term::Brick(brick) = term {
             let nodes = match self.reduction() {
                 Some(reduction) => reduction.summarisers(brick),
-                None => context.routes.replicas(brick),
+                None => context.summarisers(brick),
             };
             (nodes, timeouts::SLOW_SUMMARY)
         } else {
@@ -194,6 +194,9 @@ impl<'a> ColumnTree<'a> {
     /// Evaluates a term for a brick or for another block, unless this node has miscalculated.
     pub async fn give_out(&self, term: Term) -> Result<Partial> {
         let Exchange { context, crosscheck, .. } = &**self.exchange;
+        if let Term::Brick(brick) = term {
+            self.exchange.await_offer(self.tree.operator, brick).await;
+        }
         crosscheck.admit()?;
         let mut partial = self.evaluate(term, Role::Author).await?;
         if let Some(lane) = partial.lanes.first_mut() {

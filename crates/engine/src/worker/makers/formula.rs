@@ -21,7 +21,7 @@ use crate::{
     worker::{
         balance::PendingTerm,
         context::{Context, Made, Origin},
-        exchange::{ColumnTurn, Exchange, HaloFetch, PromisedTotal, Purpose, Ticket},
+        exchange::{ColumnTurn, Exchange, HaloFetch, OwedTotal, PromisedTotal, Purpose, Ticket},
         inputs::{BrickInputs, Opened},
         plan::FormulaPlan,
         reuse::{Placed, Reuse},
@@ -34,6 +34,7 @@ struct Place<'a> {
     column_turn: Option<ColumnTurn<'a>>,
     ticket: Option<Ticket<'a>>,
     lane: Option<Lane>,
+    owed: Option<OwedTotal<'a>>,
 }
 
 pub struct FormulaMaker {
@@ -61,7 +62,7 @@ impl FormulaMaker {
         let Context { local, plan, resources, stripes, .. } = &*self.context;
         // A rerun links most bricks and finds most totals stored. So it does not wait for the brick
         // before it in its column, and it fetches the cells of halos only if it turns out to need them.
-        let previous = self.reuse.previous_output(brick);
+        let (previous, owed) = (self.reuse.previous_output(brick), self.exchange.owe_total(brick));
         let preparing = Box::pin(async {
             let (place, halos) = match previous {
                 Some(_) => (Place::default(), HaloFetch::Later),
@@ -80,7 +81,7 @@ impl FormulaMaker {
         });
         let (lane, (decided, key, term, place, _held)) =
             stripes.enter(shard.index, preparing).await?;
-        let place = Place { lane, ..place };
+        let place = Place { lane, owed, ..place };
         let ((placed, mut imprint), origin) = match decided {
             BrickPlan::Link(placed) => ((placed, Imprint::default()), Origin::Linked),
             BrickPlan::Partial { work, stale, kept } => {
@@ -115,7 +116,8 @@ impl FormulaMaker {
         let (_lane, (work, key, term, column_turn, _memory)) =
             stripes.enter(plan.layout().shard_of(brick), preparing).await?;
         let purpose = Purpose::Output(plan.cells_of(brick));
-        let (output, promised) = self.launch(work, purpose, None, column_turn.as_ref()).await?;
+        let scans = column_turn.as_ref().map_or(&[][..], ColumnTurn::scans);
+        let (output, promised) = self.launch(work, purpose, None, scans).await?;
         if let Some(column_turn) = column_turn {
             self.exchange.hand_on(column_turn, promised);
         }
@@ -150,7 +152,7 @@ impl FormulaMaker {
         if self.context.stripes.of(self.plan.layout().shard_of(brick)).is_some() {
             return Place { column_turn, ..Place::default() };
         }
-        Place { column_turn, ticket: self.exchange.ticket(brick).await, lane: None }
+        Place { column_turn, ticket: self.exchange.ticket(brick).await, ..Place::default() }
     }
 
     /// Waits for whatever the brick needs from other nodes.
@@ -162,13 +164,13 @@ impl FormulaMaker {
         Ok(inputs)
     }
 
-    /// Prepares the pass, and the totals that it owes to the next brick in its column.
+    /// Prepares the pass, and the totals that it owes for these `scans`.
     async fn launch(
         &self,
         Work { mut opened, slab_keys }: Work,
         purpose: Purpose,
         kept: Option<Inheritance>,
-        column_turn: Option<&ColumnTurn<'_>>,
+        scans: &[usize],
     ) -> Result<(Output, Vec<PromisedTotal>)> {
         let Context { local, plan, stripes, .. } = &*self.context;
         let relay = stripes.relay(plan.layout().shard_of(opened.inputs.brick()));
@@ -176,8 +178,8 @@ impl FormulaMaker {
             opened.bricks.values_mut().for_each(|brick| brick.take_from(relay.clone()));
         }
         let mut totals = ScanTotals::of(&opened.inputs);
-        let scans = column_turn.into_iter().flat_map(ColumnTurn::scans);
-        let promised = scans.filter_map(|&scan| totals.promise(&opened.inputs, scan)).collect();
+        let promised =
+            scans.iter().filter_map(|&scan| totals.promise(&opened.inputs, scan)).collect();
         let launched = self.exchange.launch(opened, purpose).await?;
         Ok((Output::new(launched, totals, slab_keys, kept, local.platform.host.clone()), promised))
     }
@@ -191,16 +193,20 @@ impl FormulaMaker {
         work: Work,
         purpose: Purpose,
         kept: Option<Inheritance>,
-        Place { column_turn, ticket, lane }: Place<'_>,
+        Place { column_turn, ticket, lane, owed }: Place<'_>,
     ) -> Result<(Placed, Imprint)> {
         let Context { resources, progress, stripes, .. } = &*self.context;
-        let (output, promised) = self.launch(work, purpose, kept, column_turn.as_ref()).await?;
+        let handed_on = column_turn.iter().flat_map(ColumnTurn::scans).copied();
+        let scans = Vec::from_iter(handed_on.chain(owed.as_ref().map(OwedTotal::scan)));
+        let (output, promised) = self.launch(work, purpose, kept, &scans).await?;
 
         let _working = ticket.as_ref().map(Ticket::start_work);
         let turn = resources.brick_turn(key.brick).await;
-        if let Some(column_turn) = column_turn {
-            self.exchange.hand_on(column_turn, promised);
+        match column_turn {
+            Some(column_turn) => self.exchange.hand_on(column_turn, promised),
+            None => self.exchange.offer(key.brick, &promised),
         }
+        drop(owed);
         let _phase = progress.enter(key.brick, Phase::Computing);
         let imprint = stripes.of(shard.index).map(|_| Arc::<Mutex<Imprint>>::default());
         let output = output.imprinting(key, imprint.clone()).in_lane(lane);
