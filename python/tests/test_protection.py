@@ -21,7 +21,8 @@ def wide(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     """A cluster with enough nodes for parity."""
     cluster = Cluster(tmp_path_factory.mktemp("wide"))
     try:
-        cluster.run("up", "--dir", cluster.dir, "--nodes", 7, "--brick-bytes", BRICK_BYTES)
+        flags = ["--brick-bytes", BRICK_BYTES, "--striping", "when-faster"]
+        cluster.run("up", "--dir", cluster.dir, "--nodes", 7, *flags)
         yield cluster
     finally:
         cluster.run("down", "--dir", cluster.dir, check=False)
@@ -41,6 +42,7 @@ def test_a_job_gets_the_protection_that_it_asks_for(wide: Cluster, lab: haloclin
         job = json.loads(wide.run("cumsum", "sst", asked, *flags).stdout)
         assert job["protection"].startswith(f"{given}, because")
         np.testing.assert_array_equal(lab[asked].compute(), CELLS.cumsum("time"))
+    assert job["protection"] == "copies, because the output is small"
 
 
 def test_parity_is_refused_where_it_cannot_be_had(

@@ -204,9 +204,9 @@ impl JobDriver {
 
     async fn drive(&mut self, run: RunId, mut setup: StageSetup) -> StageOutcome {
         if run.stage.index == self.last_stage() && self.choice.is_none() {
-            self.choice = Some(
-                Choice::of(&self.local, &self.job.submission, &setup.spec, &self.arrays).await,
-            );
+            let Self { local, job, precedent, arrays, .. } = &*self;
+            let choice = Choice::of(local, &job.submission, precedent, &setup.spec, arrays).await;
+            self.choice = Some(choice);
         }
         let stage = (&self.job.submission, run.stage.index);
         let earlier = Earlier::of(&self.local, &self.precedent, stage, &setup.spec);

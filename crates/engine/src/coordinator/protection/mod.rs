@@ -3,7 +3,7 @@
 mod rule;
 mod survey;
 
-use halocline_catalog::{Overwrite, Submission};
+use halocline_catalog::{Overwrite, Precedent, Submission};
 use halocline_core::{Protect, Result, Stage, Stripe, ensure, error};
 
 use self::rule::Demand;
@@ -22,18 +22,30 @@ pub enum Choice {
 
 impl Choice {
     /// `spec` is that of the job's last stage.
-    pub async fn of(local: &LocalNode, job: &Submission, spec: &Spec, arrays: &Arrays) -> Self {
+    pub async fn of(
+        local: &LocalNode,
+        job: &Submission,
+        precedent: &Precedent,
+        spec: &Spec,
+        arrays: &Arrays,
+    ) -> Self {
         match (job.protect, obstacle(local, job), local.settings.striping) {
             (Protect::Copies, ..) => Self::Copies("the job asked for them".into()),
             (_, Some(why), _) => Self::Copies(why),
             (Protect::Parity, ..) => Self::Parity("the job asked for it".into()),
             (.., Striping::Never) => Self::Copies("the job did not ask for parity".into()),
             (.., Striping::Always) => Self::Parity("the node gives it to every output".into()),
-            (.., Striping::WhenFaster) => Self::faster(local, job, spec, arrays).await,
+            (.., Striping::WhenFaster) => Self::faster(local, job, precedent, spec, arrays).await,
         }
     }
 
-    async fn faster(local: &LocalNode, job: &Submission, spec: &Spec, arrays: &Arrays) -> Self {
+    async fn faster(
+        local: &LocalNode,
+        job: &Submission,
+        precedent: &Precedent,
+        spec: &Spec,
+        arrays: &Arrays,
+    ) -> Self {
         let demand = Demand::of(spec, arrays);
         if let Some(why) = demand.reason_for_copies() {
             return Self::Copies(why.into());
@@ -46,6 +58,12 @@ impl Choice {
         {
             let why = "a rerun keeps the protection of the version that it replaces".into();
             return if previous.striped_bytes > 0 { Self::Parity(why) } else { Self::Copies(why) };
+        }
+        if job.reuse
+            && !precedent.stripes.is_empty()
+            && (precedent.source == job.placed_with() || job.input.reads_edited_version())
+        {
+            return Self::Parity("an earlier run had it, and its work can be reused".into());
         }
         match survey::rates(local, spec.placement.nodes(), demand.source).await {
             Some(rates) => demand.choose(rates),
