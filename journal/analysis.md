@@ -48,6 +48,9 @@ it is `cummax`, a `shift` and an `ffill`.
 The matrix is a stored array that lies on the source's map, in as many layers as its entries fill, and `regrid` is a function of lines with four inputs. So it needed no engine code, and has the
 quorum, reuse and fault tests of any other stage. The price is that each map gathers the matrix again. Lists in the job would avoid that, but one-degree bilinear weights alone are past its 4 MiB.
 
+A line has at most 65,536 results, since they are one stored tile. Raising that for `regrid` passed a test of 90,000 cells, and then overran the store's buffer at a million. So a larger grid is cut into bands, which
+are one more dimension of the matrix. Each band takes the whole source, which is wasteful between two large grids.
+
 ## Datasets
 
 A dataset is ordinary arrays named `NAME.VARIABLE`, and a small array `NAME` that lists them and holds the global attributes. So the catalog, repair, quotas and every command needed no new case.

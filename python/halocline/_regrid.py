@@ -23,10 +23,13 @@ if TYPE_CHECKING:
 
     from .plan import Plan
 
-#: The cluster's limit on the cells of a line, which here are a map's weights.
-LINE_CELLS = 1 << 24
-#: A stored matrix has a row, a column and a weight in each of some layers of the source's map.
-PART, LAYER = "halocline:part", "halocline:layer"
+#: The cluster's limits on the cells of a line, which here are a band's weights, and on its results.
+LINE_CELLS, LINE_RESULTS = 1 << 24, 1 << 16
+#: The most entries in a stored matrix, with its padding. Each takes 24 bytes while it is made.
+ENTRIES = 1 << 25
+#: The new grid is cut into bands along its first dimension. For each, a stored matrix has a row, a
+#: column and a weight in each cell of some layers of the source's map.
+PART, BAND, LAYER = "halocline:part", "halocline:band", "halocline:layer"
 #: The attribute with the hash of a stored matrix, or of a stored grid.
 HASH = "weights_hash"
 
@@ -68,10 +71,12 @@ class Regridder(Strict):
         labels = {dim: source[dim] for dim in self._dims}
         cells = _matrix(file, [it.size for it in labels.values()], grid.shape)
         coords = {dim: it.variable for dim, it in labels.items() if dim in source.coords}
-        matrix = xr.DataArray(cells, coords, [PART, LAYER, *self._dims])
+        matrix = xr.DataArray(cells, coords, [PART, BAND, LAYER, *self._dims])
         mark, client = _hash(matrix, grid), Client(source._session)
         name = f"weights-{mark}" if name is None else name
-        self._matrix = _stored(client, name, matrix.assign_attrs({HASH: mark}), {PART: 1, LAYER: 1})
+        self._matrix = _stored(
+            client, name, matrix.assign_attrs({HASH: mark}), dict.fromkeys([PART, BAND, LAYER], 1)
+        )
         self._grid = _stored(client, f"{name}.grid", grid.assign_attrs({HASH: mark}), {})
 
     def __call__(self, array: Plan, skipna: bool = False, na_thres: float = 1.0) -> Plan:
@@ -98,14 +103,20 @@ class Regridder(Strict):
         return f"<halocline.Regridder {self._matrix.name} to ({sizes})>"
 
     def _product(self, array: Plan) -> Plan:
-        others = [dim for dim in array.dims if dim not in self._dims]
-        layers = array.expand_dims({LAYER: self._matrix.sizes[LAYER]})
-        layers = layers.transpose(*others, LAYER, *self._dims)
+        import xarray as xr  # noqa: PLC0415 - xarray is slow to import.
+
+        others, sizes = [dim for dim in array.dims if dim not in self._dims], self._matrix.sizes
+        layers = array.expand_dims({dim: sizes[dim] for dim in (BAND, LAYER)})
+        layers = layers.transpose(*others, BAND, LAYER, *self._dims)
         parts = enumerate(("rows", "columns", "weights"))
         matrix = {part: array._operand(self._matrix.isel({PART: nth})) for nth, part in parts}
         # The new dimensions may have the names of those that go.
-        to = [[f"halocline:{dim}", length] for dim, length in self._to.items()]
+        (first, length), *rest = [(f"halocline:{dim}", it) for dim, it in self._to.items()]
+        height = _band_height(list(self._to.values()))
+        to = [list(it) for it in [(first, height), *rest]]
         result = layers._then("regrid", dims=[LAYER, *self._dims], **matrix, to=to)
+        band, row = (xr.DataArray(it, dims=first) for it in np.divmod(np.arange(length), height))
+        result = result.isel({BAND: 0} if height == length else {BAND: band, first: row})
         result = result.rename({f"halocline:{dim}": dim for dim in self._to})
         # A result has the coordinates of all its operands.
         return result.where(self._grid.drop_attrs(), result)
@@ -146,8 +157,14 @@ def _grid(target: Any) -> xr.DataArray:
     return xr.DataArray(np.ones([target[dim].size for dim in dims], bool), coords, dims)
 
 
+def _band_height(shape: Sequence[int]) -> int:
+    if (width := math.prod(shape[1:])) > LINE_RESULTS:
+        raise Invalid(f"a row of the new grid has at most {LINE_RESULTS:,} cells, not {width:,}")
+    return min(LINE_RESULTS // width, shape[0])
+
+
 def _matrix(file: xr.Dataset, source: Sequence[int], target: Sequence[int]) -> NDArray[np.float64]:
-    """The rows, columns and weights, counted from 0, in as many layers as they fill."""
+    """The rows, columns and weights, counted from 0, by band, in as many layers as they fill."""
     if not all(name in file.variables and file[name].ndim == 1 for name in ("row", "col", "S")):
         raise Invalid("ESMF's weights are the lists row, col and S, and the file lacks some")
     sides = [("target", target, "row", "n_b", "dst"), ("source", source, "col", "n_a", "src")]
@@ -162,12 +179,20 @@ def _matrix(file: xr.Dataset, source: Sequence[int], target: Sequence[int]) -> N
     weights = file["S"].values
     if np.isinf(weights).any():
         raise Invalid("some of the weights are infinite")
-    layers = max(-(-len(weights) // math.prod(source)), 1)
-    if (count := max(layers * math.prod(source), math.prod(target))) > LINE_CELLS:
-        raise Invalid(f"a map would need {count:,} cells at once, past the limit of {LINE_CELLS:,}")
-    matrix = np.zeros((3, layers * math.prod(source)))
-    matrix[:, : len(weights)] = file["row"].values - 1, file["col"].values - 1, weights
-    return matrix.reshape(3, layers, *source)
+    height, cells = _band_height(target), math.prod(source)
+    band, row = np.divmod(file["row"].values.astype(int) - 1, height * math.prod(target[1:]))
+    counts = np.bincount(band, minlength=-(-target[0] // height))
+    line = max(-(-int(counts.max()) // cells), 1) * cells
+    if line > LINE_CELLS or len(counts) * line > ENTRIES:
+        raise Invalid(
+            f"the weights would fill {len(counts):,} bands of {line:,} cells; the limits are "
+            f"{LINE_CELLS:,} in each and {ENTRIES:,} in all"
+        )
+    matrix = np.zeros((3, len(counts), line))
+    for nth, count in enumerate(counts):
+        own = band == nth
+        matrix[:, nth, :count] = row[own], file["col"].values[own] - 1, weights[own]
+    return matrix.reshape(3, len(counts), -1, *source)
 
 
 def _hash(*arrays: xr.DataArray) -> str:

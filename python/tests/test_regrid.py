@@ -58,10 +58,10 @@ def test_missing_cells_can_be_left_out(sst: halocline.Array) -> None:
 
 
 def test_a_large_grid_that_the_file_describes(sst: halocline.Array) -> None:
-    places = {name: ("n_b", np.arange(90_000.0) + k) for k, name in enumerate(["xc_b", "yc_b"])}
-    file = weights(99_999, 90_000).assign(places | {"dst_grid_dims": ("rank", [450, 200])})
+    places = {name: ("n_b", np.arange(360_000.0) + k) for k, name in enumerate(["xc_b", "yc_b"])}
+    file = weights(99_999, 360_000).assign(places | {"dst_grid_dims": ("rank", [450, 800])})
     found = Regridder(sst, weights=file)(sst[:3].astype(float)).compute()
-    assert_same(found.values, product(file, DATA[:3], (200, 450)))
+    assert_same(found.values, product(file, DATA[:3], (800, 450)))
     assert (found.dims, found.lat[1, 0]) == (("time", "y", "x"), 451)
 
 
@@ -90,6 +90,9 @@ def test_refusals(sst: halocline.Array) -> None:
         r"shape \[20, 12\]": lambda: Regridder(
             sst, GRID, weights=file.assign(src_grid_dims=("rank", [12, 20]))
         ),
+        "1 to 65536": lambda: sst._then(
+            "regrid", dims=["lon"], rows=0, columns=0, weights=1, to=[["x", 65537]]
+        ).explain(),
         "lacks some": lambda: Regridder(sst, GRID, weights=file.drop_vars("S")),
         "give it as target": lambda: Regridder(sst, weights=file),
         "give dims": lambda: Regridder(sst.rename(lat="y"), GRID, weights=file),

@@ -43,8 +43,7 @@ impl Lowering<'_> {
         let line = Vec::from_iter(along.iter().map(|&axis| schema.region.len(axis)));
         let made = Vec::from_iter(results.iter().map(|axis| axis.cells.end));
         check_line(Region::of_shape(&line).cells())?;
-        let most = if kind == LineKind::Sparse { limits::LINE_CELLS } else { limits::LINE_RESULTS };
-        let count = Region::of_shape(&made).cells();
+        let (count, most) = (Region::of_shape(&made).cells(), limits::LINE_RESULTS);
         ensure!(count <= most, Invalid, "a line has at most {most} results, not {count}");
         let is_across = |&axis: &usize| schema.dropped >> axis & 1 == 0 && !along.contains(&axis);
         let across = Vec::from_iter((0..schema.dims.len()).filter(is_across));
@@ -249,7 +248,7 @@ impl Lowering<'_> {
         let (value, matrix) = self.broadcast(input, matrix.each_ref())?;
         let (along, count) =
             (value.axes(dims)?, to.iter().map(|it| it.1).fold(1, u64::saturating_mul));
-        let most = limits::LINE_CELLS;
+        let most = limits::LINE_RESULTS;
         let fits = (1..limits::DIMS).contains(&to.len()) && (1..=most).contains(&count);
         ensure!(
             fits,
