@@ -50,9 +50,8 @@ def regridded(x: Any) -> Any:
     if isinstance(x, halocline.Plan):
         target = xr.Dataset(coords={"lat": np.arange(shape[0]), "lon": np.arange(shape[1])})
         return halocline.Regridder(x, target, weights=file)(x)
-    matrix = import_module("scipy.sparse").csr_array(
-        (file["S"], (file["row"] - 1, file["col"] - 1))
-    )
+    weights, rows, columns = (file[it].values for it in ("S", "row", "col"))
+    matrix = import_module("scipy.sparse").csr_array((weights, (rows - 1, columns - 1)))
 
     def product(maps: Any) -> Any:
         return (matrix @ maps.reshape(len(maps), -1).T).T.reshape(-1, *shape).astype(maps.dtype)

@@ -1,5 +1,7 @@
 //! Totals by bin, where other arrays say which bin each cell is in.
 
+use std::ops::Range;
+
 use halocline_core::{Binning, Closed, DType, Fold};
 
 /// `lines` has the values, and then each key. `results` gets each bin's total, and then its count.
@@ -7,18 +9,21 @@ pub(super) fn totals(fold: Fold, keys: &[Binning], lines: &[&[f64]], results: &m
     let (totals, counts) = results.split_at_mut(results.len() / 2);
     counts.fill(0.0);
     totals.fill(if fold == Fold::Sum { 0.0 } else { f64::NAN });
-    let mut bin_of = finder(keys, &lines[1..]);
-    for (place, &value) in lines[0].iter().enumerate().filter(|(_, value)| !value.is_nan()) {
-        let Some(bin) = bin_of(place) else { continue };
-        let total = &mut totals[bin];
-        *total = match fold {
-            Fold::Min if *total <= value => *total,
-            Fold::Max if *total >= value => *total,
-            Fold::Min | Fold::Max => value,
-            _ => *total + value,
-        };
-        counts[bin] += 1.0;
-    }
+    for_each_run(keys, &lines[1..], |bin, places| {
+        let (mut total, mut count) = (totals[bin], 0u32);
+        for &value in &lines[0][places] {
+            total = match fold {
+                _ if value.is_nan() => continue,
+                Fold::Min if total <= value => total,
+                Fold::Max if total >= value => total,
+                Fold::Min | Fold::Max => value,
+                _ => total + value,
+            };
+            count += 1;
+        }
+        totals[bin] = total;
+        counts[bin] += f64::from(count);
+    });
     // A later sum would leave out a NaN that infinities have made, so the count carries it on.
     for (_, count) in totals.iter().zip(counts).filter(|it| fold == Fold::Sum && it.0.is_nan()) {
         *count = f64::NEG_INFINITY;
@@ -32,18 +37,20 @@ pub(super) fn exact_totals(
     (dtype, lines): (DType, &[&[f64]]),
     results: &mut [f64],
 ) {
-    let (bins, mut bin_of) = (results.len() / 3, finder(keys, &lines[1..]));
+    let bins = results.len() / 3;
     let mut totals = vec![(0i128, 0u32); bins];
-    for (place, bits) in lines[0].iter().map(|value| value.to_bits()).enumerate() {
-        let Some((total, count)) = bin_of(place).map(|bin| &mut totals[bin]) else { continue };
-        let value = if dtype.is_unsigned() { bits.into() } else { i128::from(bits as i64) };
-        *total = match fold {
-            Fold::Min if *count > 0 => value.min(*total),
-            Fold::Max if *count > 0 => value.max(*total),
-            _ => *total + value,
-        };
-        *count += 1;
-    }
+    for_each_run(keys, &lines[1..], |bin, places| {
+        let (total, count) = &mut totals[bin];
+        for bits in lines[0][places].iter().map(|value| value.to_bits()) {
+            let value = if dtype.is_unsigned() { bits.into() } else { i128::from(bits as i64) };
+            *total = match fold {
+                Fold::Min if *count > 0 => value.min(*total),
+                Fold::Max if *count > 0 => value.max(*total),
+                _ => *total + value,
+            };
+            *count += 1;
+        }
+    });
     for (bin, (total, count)) in totals.into_iter().enumerate() {
         let rest = total.rem_euclid(1 << 40);
         results[bin] = (total - rest) as f64;
@@ -52,19 +59,29 @@ pub(super) fn exact_totals(
     }
 }
 
-/// Finds the bin of the cell at a place, given a line of each key.
-fn finder(keys: &[Binning], lines: &[&[f64]]) -> impl FnMut(usize) -> Option<usize> {
-    // Each key's last value and its bin. Neighbours are often in one region.
-    let mut latest = vec![(f64::NAN, None); keys.len()];
-    #[inline(always)]
-    move |place| {
-        let mut keys = keys.iter().zip(lines).zip(&mut latest);
-        keys.try_fold(0, |outer, ((binning, key), latest)| {
-            if latest.0 != key[place] {
-                *latest = (key[place], find(binning, key[place]));
+/// Gives `take` the bin and the places of each run of cells whose keys are the same, in order.
+/// Neighbours are often in one region, whose total can then stay in a register.
+#[inline(always)]
+fn for_each_run(keys: &[Binning], lines: &[&[f64]], mut take: impl FnMut(usize, Range<usize>)) {
+    // Where each key next changes, and its bin until then.
+    let (mut runs, mut start) = (vec![(0, None); keys.len()], 0);
+    while start < lines[0].len() {
+        let (mut end, mut bin) = (usize::MAX, Some(0));
+        for (nth, run) in runs.iter_mut().enumerate() {
+            if run.0 == start {
+                let (line, key) = (lines[nth], lines[nth][start]);
+                *run = (start + 1, find(&keys[nth], key));
+                while run.0 < line.len() && line[run.0].to_bits() == key.to_bits() {
+                    run.0 += 1;
+                }
             }
-            Some(outer * binning.count() + latest.1?)
-        })
+            end = end.min(run.0);
+            bin = bin.zip(run.1).map(|(outer, own)| outer * keys[nth].count() + own);
+        }
+        if let Some(bin) = bin {
+            take(bin, start..end);
+        }
+        start = end;
     }
 }
 
