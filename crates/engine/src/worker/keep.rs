@@ -66,7 +66,6 @@ pub async fn keep(
     bricks: Vec<Vec<BrickId>>,
 ) -> Result<Vec<(Vote<Outline>, Folded)>> {
     let Context { local, id, resources, .. } = context;
-    let _keeping = context.stripes.start_keeping();
     let which = nodes[bricks.len()..].iter().position(|&node| node == local.me().id);
     let which = which.ok_or_else(|| error!(Unavailable, "this node does not keep that stripe"))?;
     let shard = id.stage.shard(stripe.parities()[which]);

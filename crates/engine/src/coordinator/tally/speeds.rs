@@ -53,9 +53,6 @@ const COST_OF_REPLACING: f64 = 0.2;
 const LEAST_LOSS: f64 = 0.05;
 /// The part of a stage after which substitutes would be too late to work alongside the others.
 const LAST_CALL: f64 = 0.7;
-/// A parity is about a ninth of what a disk has to do. Below this pace, it would take longer than
-/// copies of its whole stripe.
-const LEAST_KEEPING_PACE: f64 = 1.0 / 16.0;
 /// A low rate may be bad luck, until it has cost this many more seconds.
 const PROOF: f64 = 1.0;
 /// A verdict moves every call that is queued at the node. So a pace above this must last
@@ -77,8 +74,6 @@ struct Track {
     long_call: f64,
     /// The seconds of the longest such call that has ended, which fade far more slowly.
     worst_call: f64,
-    /// The seconds for which its disk has been busy since it last moved a byte.
-    stuck_for: f64,
     headway: u64,
     bricks_done: u64,
     finished_after: Option<Duration>,
@@ -161,8 +156,6 @@ impl Speeds {
             );
         }
         let busy = load.disk.busy.saturating_sub(before.disk.busy).as_secs_f64();
-        track.stuck_for =
-            if load.disk.bytes == before.disk.bytes { track.stuck_for + busy } else { 0.0 };
         let faded = track.long_call * (-busy / self.memory).exp();
         track.long_call = faded.max(load.longest_disk_call.as_secs_f64());
         let has_ended = load.longest_disk_call < before.longest_disk_call;
@@ -295,15 +288,6 @@ impl Speeds {
         let is_time =
             self.are_in_step || lost >= COST_OF_REPLACING * length || elapsed >= LAST_CALL * length;
         is_time && lost >= LEAST_LOSS * length && (pace == 0.0 || will_be_late)
-    }
-
-    /// Whether a slow node should still make its parity, since only its disk is slow, and that moves.
-    pub fn can_keep(&self, node: NodeId) -> bool {
-        self.tracks.get(&node).is_some_and(|track| {
-            track.lag.is_some_and(|lag| lag.pace >= LEAST_KEEPING_PACE)
-                && track.stuck_for < timeouts::STANDSTILL.as_secs_f64()
-                && !track.gauges[Resource::Cores as usize].is_bottleneck()
-        })
     }
 
     /// How long the median node took over all its shards, or has taken so far.

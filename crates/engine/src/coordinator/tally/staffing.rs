@@ -171,12 +171,9 @@ impl Tally<'_> {
     /// The live nodes that are at work on a shard, and can be counted on.
     pub(super) fn hopeful<'s>(&'s self, shard: &'s Shard) -> impl Iterator<Item = NodeId> {
         let working = self.live(shard).filter(|(_, task)| task.is_working());
-        let is_hopeful = |&(node, task): &(NodeId, &Task)| {
-            let keeps = shard.plan.stripe.is_some() && matches!(task.order, ShardTask::Fold(_));
-            (!self.is_replaced(node) || keeps && self.speeds.can_keep(node))
-                && !self.is_overdue(shard, node, task)
-        };
-        working.filter(is_hopeful).map(|(node, _)| node)
+        working
+            .filter(|(node, task)| !self.is_replaced(*node) && !self.is_overdue(shard, *node, task))
+            .map(|(node, _)| node)
     }
 
     /// With one copy, a substitute would have only the slow node to borrow from.

@@ -9,10 +9,7 @@
 mod feed;
 mod pace;
 
-use std::{
-    sync::{Arc, Weak},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{
@@ -51,16 +48,8 @@ pub struct Relay {
 
 /// The node that reads it.
 pub enum Holder {
-    /// This node. Each of its run's keepers holds `keeping`, as does the run.
-    Here {
-        feed: Box<Feed>,
-        keeping: Weak<()>,
-    },
-    There {
-        run: RunId,
-        peer: Peer,
-        pace: Pace,
-    },
+    Here(Box<Feed>),
+    There { run: RunId, peer: Peer, pace: Pace },
 }
 
 /// One brick's right to take from a relay.
@@ -74,7 +63,7 @@ impl Relay {
     /// None unless this node is the holder.
     pub fn feed(&self) -> Option<&Feed> {
         match &self.holder {
-            Holder::Here { feed, .. } => Some(feed),
+            Holder::Here(feed) => Some(feed),
             Holder::There { .. } => None,
         }
     }
@@ -101,13 +90,7 @@ impl Relay {
     ) -> Option<Vec<Bytes>> {
         let (peers, taker) = (&local.peers, local.me().id);
         let (run, holder, pace) = match &self.holder {
-            Holder::Here { feed, keeping } => {
-                // A holder is far cheaper to replace than a keeper.
-                while peers.is_slow(taker) && keeping.strong_count() > 1 {
-                    sleep(timeouts::STAFFING_PERIOD).await;
-                }
-                return feed.take(stretch, taker).await.ok();
-            }
+            Holder::Here(feed) => return feed.take(stretch, taker).await.ok(),
             Holder::There { peer, .. } if peers.is_silent(peer, timeouts::CALL_SILENCE) => {
                 return None;
             }

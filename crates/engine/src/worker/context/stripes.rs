@@ -21,7 +21,6 @@ pub struct Stripes {
     plans: BTreeMap<u32, Arc<StripePlan>>,
     /// For those of which this node is the holder or a keeper.
     relays: BTreeMap<u32, Arc<Relay>>,
-    keeping: Arc<()>,
 }
 
 impl Stripes {
@@ -43,8 +42,7 @@ impl Stripes {
                 let holder = if node == local.me().id {
                     let pace = Pace::new(&disk, bytes);
                     let feed = Feed::new(local, plan.keepers(), plan.lanes, pace, account);
-                    let keeping = Arc::downgrade(&stripes.keeping);
-                    Some(Holder::Here { feed: feed.into(), keeping })
+                    Some(Holder::Here(feed.into()))
                 } else if plan.keepers().contains(&local.me().id) {
                     let peer = sources.replicas(index).into_iter().find(|it| it.id == node);
                     peer.map(|peer| Holder::There { run, peer, pace: Pace::new(&link, bytes) })
@@ -69,11 +67,6 @@ impl Stripes {
     /// How many shards are in stripes, in the whole cluster.
     pub fn members(&self) -> usize {
         self.plans.len()
-    }
-
-    /// This node counts as making a parity until the result is dropped.
-    pub fn start_keeping(&self) -> impl Send + use<> {
-        self.keeping.clone()
     }
 
     /// Prepares one of a shard's bricks. If the shard has a relay, it also [gets a lane](Relay::enter).
