@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._builder import Builder, names, narrowed
+from ._places import PAIRS, check_array, check_file, map_coords
 from ._strict import Strict, flag
 from .array import Array
 from .client import Client
@@ -70,6 +71,9 @@ class Regridder(Strict):
         self._to = {str(dim): length for dim, length in grid.sizes.items()}
         labels = {dim: source[dim] for dim in self._dims}
         cells = _matrix(file, [it.size for it in labels.values()], grid.shape)
+        self._coords = map_coords(source, self._dims)
+        check_file(file, "source", self._coords, {dim: it.size for dim, it in labels.items()})
+        check_file(file, "target", map_coords(grid, list(self._to)), self._to)
         coords = {dim: it.variable for dim, it in labels.items() if dim in source.coords}
         matrix = xr.DataArray(cells, coords, [PART, BAND, LAYER, *self._dims])
         mark, client = _hash(matrix, grid), Client(source._session)
@@ -89,6 +93,7 @@ class Regridder(Strict):
             raise Invalid("a Regridder takes a plan or a stored array; for a Dataset, use its map")
         if lacked := [dim for dim in self._dims if dim not in array.dims]:
             raise Invalid(f"the weights are for {', '.join(self._dims)}; there is no {lacked[0]!r}")
+        check_array(array, self._coords)
         if not flag("skipna", skipna):
             return self._product(array)
         if not 0 <= na_thres <= 1:
@@ -125,7 +130,7 @@ class Regridder(Strict):
 def _places(grid: Any, side: str) -> list[str]:
     """The names of a grid's latitude and longitude."""
     known = getattr(grid, "variables", None) or getattr(grid, "coords", ())
-    for pair in (["lat", "lon"], ["latitude", "longitude"]):
+    for pair in PAIRS:
         if all(name in known for name in pair):
             return pair
     remedy = "give dims" if side == "source" else "rename its coordinates"

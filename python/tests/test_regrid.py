@@ -78,6 +78,33 @@ def test_weights_are_stored_once_and_serve_saved_plans(
         Regridder(sst, GRID, weights=weights(31), name=name)
 
 
+def test_a_curvilinear_grid_takes_only_its_own_arrays(client: halocline.Client) -> None:
+    lat, lon = (it.values for it in xr.broadcast(DATA.lat, DATA.lon))
+    places = {"lat": (("y", "x"), lat + lon / 99), "lon": (("y", "x"), lon)}
+    curved = client.put(fresh(), xr.DataArray(DATA.values, places, ("time", "y", "x")))
+    regrid = Regridder(curved, GRID, weights=weights(30))
+    assert_same(regrid(curved.T).values, product(weights(30), DATA).astype("f4"))
+    for other in (curved[:, ::-1], curved.roll(x=3, roll_coords=True)):
+        with pytest.raises(Invalid, match="differs from that of the Regridder's source"):
+            regrid(other)
+
+
+@pytest.mark.parametrize("units", ["degrees", "radians"])
+def test_grids_must_lie_where_the_file_says(sst: halocline.Array, units: str) -> None:
+    file, scale = weights(30), np.pi / 180 if units == "radians" else 1
+    for end, grid in {"a": DATA, "b": GRID}.items():
+        for axis, it in zip("yx", xr.broadcast(grid.lat, grid.lon - 360), strict=True):
+            cells = (it.values.ravel() * scale).astype("f4")
+            file[f"{axis}c_{end}"] = (f"n_{end}", cells, {"units": units})
+    found = Regridder(sst, GRID, weights=file)(sst)
+    assert_same(found.values, product(file, DATA).astype("f4"))
+    for source in (sst[:, ::-1], sst.roll(lon=3, roll_coords=True)):
+        with pytest.raises(Invalid, match="a source whose cell"):
+            Regridder(source, GRID, weights=file)
+    with pytest.raises(Invalid, match="a target whose cell"):
+        Regridder(sst, GRID.isel(lat=[2, 1, 0]), weights=file)
+
+
 def test_refusals(sst: halocline.Array) -> None:
     file = weights(30)
     regrid = Regridder(sst, GRID, weights=file)
