@@ -24,4 +24,7 @@ still filling gives way at once, and a settled one stays until the node has chec
 Leaving this to the leader's usual planning is too late, since the node deletes what it is not listed for as soon as it has registered.
 In the state machine's test, with 30 nodes, two late nodes get all twelve of their places back, and no other copy is planned. The bytes were not measured.
 
+**A wrong first try.** The returning node only checked that its files were there, as after a restart. An independent test flipped bits in them while it was away:
+the successors deleted sound copies, and `verify` found 30 damaged. A node now reads whatever it has of a set that moves to it, before it reports that set filled.
+
 **Left.** A settled set makes one move at a time. So if two of its former members return together, the second loses that place.

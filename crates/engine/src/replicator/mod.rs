@@ -258,6 +258,7 @@ impl Replicator {
         state.uncommitted.extend(damaged);
         listed(holdings).for_each(|shard| _ = state.uncommitted.remove(&shard));
         state.trust_newcomers(&holdings.sets, &present);
+        state.suspect_leftovers(&holdings.sets, &present);
 
         // Tell the catalog first, so that the set counts as endangered until it is mended. The
         // catalog ignores a shard that has just gone, so each pass reports until the set is unsettled.

@@ -63,6 +63,8 @@ pub struct RepairState {
     pub uncommitted: BTreeSet<ShardId>,
     /// For each set that is being filled, its epoch and the shards that it was first seen with.
     owed: BTreeMap<(ReplicaSetId, u64), BTreeSet<ShardId>>,
+    /// The sets that were being moved here at the last pass.
+    arriving: BTreeSet<ReplicaSetId>,
     /// They last until every set is filled.
     restorers: Option<Restorers>,
     setbacks: Setbacks,
@@ -74,6 +76,21 @@ struct Restorers {
 }
 
 impl RepairState {
+    /// Has every brick read that is here already when its set begins to move here. It may have rotted
+    /// while this node was away, and another node will delete a sound copy on the strength of it.
+    pub fn suspect_leftovers(&mut self, sets: &[HeldSet], present: &BTreeSet<ShardId>) {
+        let before = std::mem::take(&mut self.arriving);
+        for set in sets.iter().filter(|set| set.replica_state == ReplicaState::Arriving) {
+            self.arriving.insert(set.id);
+            let is_left_over =
+                |shard: &ShardId| !before.contains(&set.id) && present.contains(shard);
+            for shard in set.shards.iter().map(|(shard, _)| *shard).filter(is_left_over) {
+                self.whole.remove(&shard);
+                self.suspect.insert(shard);
+            }
+        }
+    }
+
     /// Counts as whole the shards that have joined a set since this node began to fill it. Each came
     /// with this node's receipt. If they were all checked, clients could add them faster than that.
     pub fn trust_newcomers(&mut self, sets: &[HeldSet], present: &BTreeSet<ShardId>) {

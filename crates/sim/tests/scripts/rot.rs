@@ -6,7 +6,7 @@ use halocline_catalog::{JobState, Status, Version};
 use halocline_core::StageId;
 use halocline_engine::Verification;
 use halocline_platform::sim::Machine;
-use halocline_sim::{Client, Cluster, Setup, repaired};
+use halocline_sim::{Client, Cluster, Setup, repaired, settled};
 use serde_json::{Value, json};
 
 use crate::{SECOND, committed, cumsum, derive, patience::laborious_in_periods, play};
@@ -305,5 +305,24 @@ fn damage_that_is_found_while_its_set_is_being_repaired_is_repaired_in_full() {
         for version in [&source, &output] {
             assert_sound(&cluster, version).await;
         }
+    });
+}
+
+#[test]
+fn a_late_node_reads_its_copies_before_its_successors_delete_theirs() {
+    let cluster = Cluster::new(Setup::new(0));
+    play(&cluster, async |client, source| {
+        settled(client).await;
+        let late = &cluster.machines[6..];
+        late[0].crash();
+        rot(late, source.cells);
+        cluster.sleep(3 * cluster.setup.dead_after).await;
+        settled(client).await;
+
+        cluster.boot(6);
+        cluster.sleep(10 * SECOND).await;
+        settled(client).await;
+        assert!(!bricks(&late[0], source.cells).is_empty(), "it has its places back");
+        assert_sound(&cluster, &source).await;
     });
 }
