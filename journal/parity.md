@@ -51,10 +51,10 @@ What stands between this and the targets, from each node's disk and link sampled
 1. **Rot that changes no cell** is [found and mended](parity-faults.md).
 2. **The fault tests** pass, with [an independent decoder](parity-faults.md).
 3. **Reuse** is built, and [a night costs the last rows](precedents.md).
-4. **Who gets it:** `--protect`, `halocline protect`, the rule by links and disks, and the protection and bytes on disk in `info`. A job still reserves room for three copies.
+4. **Who gets it** is [built, and its price is measured](parity-choice.md).
 5. **Groups are not stored.** They follow from the live nodes, and repair and growth ignore them, so the sets of three nodes whose loss is fatal will accumulate.
    That needs 24 nodes or more, and three losses at once. A cluster that shrinks below a stripe's width by deaths cannot repair it, and nothing converts it to copies unasked.
 6. **Memory.** Rows and rebuilding have budgets of 5/16 and 2/16 of `--memory`, on top of the others. A holder's windows are in no budget, and each can take 20 MB.
 7. **Pictures** are rebuilt while a holder is down, and a node fetches a row's index once for all its readers.
 8. **Speed.** A scan that uses the tree reads a striped brick again for its total. On a striped source, any of the three voters may be the one to summarise a brick, and not just its holder.
-   Planning ignores slow nodes' paces. Reads with nodes down, repair and kills in mid-job have not been timed.
+   Planning ignores slow nodes' paces. Kills in mid-job have not been timed.

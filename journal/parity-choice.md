@@ -1,0 +1,71 @@
+# Which outputs get parity
+
+**Problem.** [Parity](parity.md) writes half as much as three copies, but it sends the source twice. So it is faster only if the links keep up with the disks, and it has costs after the job.
+[The manual](../docs/protection.md) says what users see.
+
+## The rule
+
+It is in `coordinator/protection/rule.rs`, and `Striping::WhenFaster` switches it on. An output gets parity if all of these hold.
+
+- It is on its source's grid, and one copy is expected to take 32 MiB on each node, and a third of its source. A running maximum or minimum is taken to be far smaller.
+- The links have two thirds of the disks' rate, and sending the source twice takes less time than the disks would need for copies.
+- The cores are not the limit anyway. Their rate, 1.5 GB/s for each operator, is an estimate that no run has checked.
+
+A rerun on an appended source keeps the protection of the version that it replaces. A job whose earlier run had stripes keeps them. A change of form would lose work that could be reused.
+
+| Where the rates come from | |
+|---|---|
+| A setting | Not built. The default would be wrong on half of all clusters |
+| What earlier jobs saw | Not built. A new cluster has no earlier job, and a job that waits for its disks never shows what its links can do |
+| **A brief test as the last stage starts** | Kept. Three nodes each write a 40th of their share for at most 0.5 s, while they download from another node. The median counts |
+
+A busy node answers from its last quiet test. If it has had none, or a test fails, the error is towards copies. A node with several disks times one, and multiplies.
+
+All times below are single runs of an unoptimised build of 30ff12f, while other work kept the machine's load near 100. The first job of a new cluster, a cumsum, chose as follows.
+
+| Setting | Choice | Limits |
+|---|---|---|
+| `fat` | Parity | 1.16 |
+| `even` | Parity | 1.33, against 1.30 when parity is asked for and nothing is tested |
+| `half`; the same with two disks in each node | Copies | 2.20; 2.49 |
+| `thin` | Copies | 2.45 |
+
+## The line at two thirds
+
+These are seconds, as copies / parity, from `python -m rig BINARY --setting S --jobs J [--computed-source] --job-flags "--protect P"`. An earlier output has the same protection as the new one.
+
+| Job | `half` | `two-thirds` | `even` |
+|---|---|---|---|
+| A cumsum of an archive | 13.3 / 15.8 | 12.7 / 11.7 | 11.4 / 8.2 |
+| A cumsum of an earlier output | 13.7 / 15.9 | 12.8 / 12.0 | 11.5 / 8.5 |
+| A mean of an earlier output | | 7.7 / 16.3 | 6.8 / 13.6 |
+
+**The line holds for jobs that write large outputs,** whatever they read. The two cross at about 0.6.
+
+**It does not hold for traffic that reduces earlier outputs.** A stage that makes no stripes has no relay, so each of its three voters has the holder read the source again. The mean read 3.0 sources and sent 2.0.
+By adding these times, parity wins on `even` while an output is reduced whole less than 0.5 times on average, and at two thirds less than 0.1 times. The jobs were not run together.
+The rig has no page cache, which could spare a real holder two of the readings. **The next step is a relay for every shard of a striped source.** On `even` the links would then allow about 6.4 s.
+Moving the line would not cure it, since the loss is in the disks.
+
+## The price
+
+The manual has the table. Its reads and repair are from `--jobs upkeep --computed-source --node-flags "--threads 2 --dead-after 20s"`, less those 20 s. Its small jobs are from `--jobs day --computed-source --day-flags "--rate 5 --jobs 100"`.
+
+| 95th percentile, in ms | Copies | Parity |
+|---|---|---|
+| Scattered reads, at first; after the repair | 847; 281 | 402; 248 |
+| Reads of one box | 259 | 404 |
+| Scattered reads with two nodes down | 255 | 1,015 |
+| Small jobs, alone; beside large ones | 463; 735 | 642; 1,335 |
+
+Repair read 1.78 copies of the output and wrote 0.24, against 0.53 of each for copies. It is three times slower, where the design expected four to eight.
+
+The fatal sets were counted by asking `node can-stop` about every pair and every three nodes of a new cluster with one array. No pair was fatal.
+With parity, any three nodes of one group of twelve are. [Repair and growth add more](parity.md).
+
+## Room
+
+A quota is charged a third of what a version takes on all disks. A job that asks for parity reserves half as much for its last stage. One with `auto` reserves room for copies, since
+the catalog admits it before anything is measured. Rims are not charged, since nodes add and drop them unasked.
+
+`halocline protect` is an ordinary job with no steps, so it has the votes, the commit and the checks of any other.
