@@ -1,10 +1,10 @@
 # Checking parity, several disks, backups and reservations
 
 A model that wrote none of these features used them on real local clusters of 5 to 13 nodes, through Python, the command line and HTTP.
-It found no wrong cell, and no loss within the fault model. It found that a node which returns late could replace sound copies with rotten ones.
+It found no wrong cell, and no loss within the fault model. It found that a node which returns late could replace sound copies with rotten ones, which is fixed.
 
 Every answer was compared, bit for bit, with NumPy code written for this check. The cells were multiples of 1/64 with gaps and land, so that a sum is exact in any order.
-The builds were optimised debug builds, from b3b8ae44 to the code of 895f5dfe. The machine's load was about 100, so no time here is a benchmark.
+The builds were optimised debug builds, from b3b8ae44 to the code of 895f5dfe and 64c7b1c8, some with edits that had not yet been committed. The machine's load was about 100, so no time here is a benchmark.
 
 ## The promises
 
@@ -29,22 +29,23 @@ The invariants are the ten of parity's design.
 |---|---|---|
 | Erasures | Two nodes were erased just after a commit, an append or a region write and its rerun and purge, a conversion either way, a resubmit, a restore, a drain, growth, or a job on a striped source. With them gone, the output was read by Python and HTTP, drawn, exported, and used by a job | 36 rounds on 6, 9 (three racks) and 12 nodes, all exact |
 | All pairs | After an append and a rerun, with the earlier version and the source purged | 66 of 66 pairs of 12 nodes |
-| Nights | Four plans were rerun after an append, a region write, a cancel, a drain, rot in half the files of two nodes, or with nodes down or emptied. Then a purge, and two erasures | 22 nights on 7 and 12 nodes, all exact |
+| Nights | Four plans were rerun after an append, a region write, a cancel, a drain, rot in half the files of two nodes, or with nodes down or emptied. Then a purge, and two erasures | 35 nights on 7 and 12 nodes, all exact |
 | Faults in mid-job | Two nodes, at times with the coordinator, were killed, erased or paused in a job of 210 MB. Two others were erased once they were back | 24 jobs, all exact |
 | Dead nodes at the commit | One or two nodes died in mid-job and stayed dead. Two more were killed before any repair | 14 jobs, 11 with parity, all exact |
-| Load | Two writers and a reader, with kills, erasures, pauses, rot, lost disks, drains and blackouts. The record was checked afterwards | 1,153 commits, 1,279 reads and 95 faults on 8 to 12 nodes. Only cancelled jobs failed |
+| Load | Two writers and a reader, with kills, erasures, pauses, rot, lost disks, drains and blackouts. The record was checked afterwards | 1,446 commits, 1,605 reads and 126 faults on 8 to 12 nodes. Only cancelled jobs failed |
 | Rot | Files of two nodes were flipped, deleted or swapped, and then read, reused or drained. Or one rotted and another was erased | 16 rounds, all exact, also after two further erasures |
 | Cancels | Half-way, and resubmitted, at times with a node down or with rot | With a node down, 424 and 434 of 448 bricks were reused. Before [precedents](precedents.md), 153 and 163 were |
 | Three nodes down | Beyond the model | Reads gave an error. A job failed in 9 s with 78 of 160 chunks listed, and its resubmit was exact |
 | Racks and types | Each of three racks was erased. Other types, a reduction, one cell and an array of NaN each lost two nodes | All exact |
 | Disks | With three on each node, one disk on each of two nodes vanished, was replaced or went back to an old image. A fourth was added. Two other nodes were then erased | 6 rounds, all exact |
 | Backups | Of striped outputs with two nodes erased, and with two killed meanwhile. Restored on 5 nodes, and on 6 while two were erased | All exact. A damaged pack was named, and nothing was restored |
-| Reservations | A second was refused. The reserved node got no new files, and its silence started no repair. Nodes returned late in 10 rounds | All exact. Rotted nodes were verified before the next erasure |
+| Reservations | A second was refused. The reserved node got no new files, and its silence started no repair. Nodes returned late in 10 rounds, four of them with rot, and two others were then erased | All exact, after the fix below |
 
 ## What was found
 
 - **A node that returned late took its places back unread.** Repair had finished, and `verify` counted 336 of 336 good copies. The node came back with flipped bits, its successors deleted their copies,
-  and `verify` then found 30 damaged in an array with copies and 51 in one with parity. After two such returns and two erasures, a striped array could not be read.
+  and `verify` then found 30 damaged in an array with copies and 51 in one with parity. After one such return and two erasures, a striped array could not be read.
+  Since 64c7b1c8 the node reads its copies first, and the same script finds 336 good ones in both arrays.
 - **A resubmit computes again what a dead holder had finished.** The history check, run for 90 s with `--parity --as-if-large` on nine nodes, found 1,610 versions right, but broke its rule `no-reuse` once.
   With two nodes down, a job reused two of its four bricks, and the other two touched all three chunks.
 - **`verify` of a version that is purged meanwhile** reports damaged copies and lost bricks, and not that the version is gone. This was seen once.
@@ -56,7 +57,7 @@ In 28 further jobs, a node was known to die first, by as little as 0.2 s. No com
 
 ## Changes to existing fault tests
 
-These are the changes from 40464995 to 58cccaf4. Those that only add cases, or follow a changed signature, are left out.
+These are the changes from 40464995 to 724118db. Those that only add cases, or follow a changed signature, are left out.
 
 | Test | Change | Verdict |
 |---|---|---|
