@@ -2,7 +2,7 @@
 
 **Problem.** Once the source is read once, writing three copies is what is left of a cold scan's time.
 
-**State.** It works from submit to repair, and is **switched off**. The hidden node flag `--striping always` turns it on for the jobs that a node coordinates, as do the simulator's seeds from 3,000,000,000 on.
+**State.** It works from submit to repair, and is the default [where it is faster](parity-choice.md). The hidden node flag `--striping always` forces it on the jobs that a node coordinates, as do the simulator's seeds from 3,000,000,000 on.
 [The form of a row](parity-rows.md) has its own entry.
 
 ## The design
@@ -46,7 +46,7 @@ What stands between this and the targets, from each node's disk and link sampled
 
 **A wrong guess.** The slow start was first blamed on holders that ran ahead and filled their disks. Holding them back made every run on `even` slower. Lost packets were not the cause either: TCP counted no timeout.
 
-## What must come before it is turned on
+## What was needed before it was turned on, and what is left
 
 1. **Rot that changes no cell** is [found and mended](parity-faults.md).
 2. **The fault tests** pass, with [an independent decoder](parity-faults.md).

@@ -85,10 +85,7 @@ impl Default for Settings {
             lines: 32,
             rims: Rims::WhenThin,
             sharing: Sharing::WhenUseful,
-            // With `WhenFaster`, a large job writes half as much, and ends sooner, if links are about as
-            // fast as disks. It is off until stripes pass all the fault tests that copies pass, which
-            // journal/parity.md lists. journal/parity-choice.md has the rule.
-            striping: Striping::Never,
+            striping: Striping::WhenFaster,
         }
     }
 }
