@@ -63,7 +63,8 @@ A dataset is ordinary arrays named `NAME.VARIABLE`, and a small array `NAME` tha
 
 So each variable is its own commit. An error names those that were written, and an export or `to_xarray` refuses variables whose labels differ. An overwrite that is killed midway can leave old and new variables together.
 
-Bounds have no units of their own, so a series whose files each count from their own date would have joined them as if they agreed. They now take their coordinate's units, and such a series is refused.
+Bounds have no units of their own, so a series whose files each count from their own date would have joined them as if they agreed. They now take their coordinate's units, and are left out of such a series.
+Variables that do not lie along time were at first taken from the first file, which lost a scalar that changed from day to day. Every file's are now compared.
 
 ## Tests
 
@@ -95,15 +96,33 @@ raw chunks that spanned time. Both sources were cached, and the machine's load w
 A small job's time is mostly its commit. `exp` and `log` have since gained the estimate in vectors that powers use, with the same bits. Summing either over 131 MB on one thread of a debug build
 took 0.45 to 0.49 and 0.37 to 0.40 seconds of CPU, and now takes 0.17 to 0.19 and 0.13 to 0.17. With `abs` it takes 0.10 to 0.13.
 
+The same benchmark now starts both sides cold. These runs used a release build of b3b8ae44, with 473 MB and the same threads, at a load of about 100 on 32 cores. Dask's first `regions` includes compiling.
+
+| Cold | Halocline | Dask | | Halocline | Dask |
+|---|---|---|---|---|---|
+| `quantile` | 0.72 0.73 1.01 | 14.48 13.54 14.53 | `exp` | 0.43 0.40 0.38 | 0.51 0.52 0.65 |
+| `polyfit` | 1.04 1.46 1.24 | 14.74 14.97 15.39 | `weighted` | 1.36 1.61 1.21 | 1.57 1.51 1.35 |
+| `cumprod` | 0.56 0.53 0.46 | 1.48 1.56 1.72 | `transpose` | 0.45 0.44 0.51 | 0.37 0.39 0.40 |
+| `idxmax` | 1.24 0.74 0.60 | 1.51 1.50 1.43 | `coarsen` | 2.53 2.65 2.89 | 2.12 1.84 1.74 |
+| `mask` | 0.24 0.24 0.18 | 0.47 0.40 0.41 | `regrid` | 2.18 1.91 1.92 | 1.38 1.27 1.10 |
+| `std` | 1.03 0.84 0.91 | 1.37 1.17 1.28 | `sigma0` | 2.41 2.30 2.03 | 1.51 1.28 1.42 |
+| `interp` | 1.15 1.54 1.48 | 2.70 2.08 1.91 | `points` | 0.11 0.12 0.13 | 0.05 0.05 0.05 |
+| `ewm` | 0.87 1.05 1.60 | 2.25 1.27 1.36 | `regions` | 2.23 2.27 2.62 | 11.54 0.89 0.84 |
+
+So twice Dask's speed is reached in about five cases of 16, and six are slower than Dask. The worst was `regions`, of which 60% went on finding each cell's bin. Totalling runs of equal keys took the nodes' CPU
+from 2.85, 3.36 and 2.86 s to 2.61, 2.20 and 2.29 s, cached and in a debug build, which does not close the gap. A histogram, whose key changes at every cell, took 3.69, 4.09 and 3.10 s before, and 4.03, 3.51 and 3.60 s after.
+A profile also blamed `array::map` for 14% of a weighted `std`, but plain loops gained nothing. That `std` costs about 2.4 time means of CPU, in one run of each.
+
 ## Next
 
 `docs/recipes.md` has the main calculation of 27 of the workflows, on small made-up data. That count is the implementer's. Three of them have one change: `diff` and `rolling` for xgcm, a `reset` for xclim's runs,
 and two stored factors for `SA_from_SP`. The other three need a t distribution, an SVD, and plans of over 256 steps.
 
-1. **`coarsen` is no faster than Dask.** A mean by groups reads its source twice, for sums and for counts. One accumulator with both would mend that. With keys from another array, it would also keep
-   `bins` on the source's bricks, and let `var`, `std` and `weighted` leave Python.
+1. **`coarsen` and `bins` are slower than Dask.** A mean by groups over several dimensions reads its source twice, for sums and for counts, since a grouped reduction stores only one part. With keys from
+   another array, one that stored several would also keep `bins` on the source's bricks.
+2. `regrid` gathers its matrix for each map, and the whole source for each band.
 3. A shuffle of a long axis fetches each tile for many bricks: one of 20,000 steps read about 25 times its source. Narrowing the tiles first, as for lines, should bound that.
 4. A transpose or a repetition before a reduction moves all the cells, although only the result need move.
-5. Nothing here has been timed cold or on thin links.
+5. Nothing here has been timed on thin links or on a quiet machine, nor cold on a small input.
 6. The dashboard shows no progress for an upload, and spaces a history by cell, although it marks the gaps.
 7. The nodes do not export a dataset, and a series' bounds are not converted to common units.
