@@ -52,7 +52,13 @@ def put_dataset(client: Client, name: str, dataset: xr.Dataset, options: Json) -
         chunks = _chunks(options, list(map(str, array.dims)))
         is_keyed = all(it in array.coords for it in _key(options))
         given = options | {"chunks": chunks} | ({} if is_keyed else {"key": None})
+        given["assume_same"] = options["assume_same"] and own not in bounds
         writes[own] = partial(client.put, f"{name}.{own}", array, **given)
+    if dim and (fixed := [it for it in dataset if it not in names]):
+        stored = client.dataset(name).to_xarray().variables
+        _warn_unread(
+            [k for k in fixed if k not in stored or not stored[k].equals(dataset[k].variable)]
+        )
     scalars = [encode_coord(str(k), it.variable) for k, it in dataset.items() if not it.ndim]
     _write(client, name, writes, names, {"attrs": plain(dataset.attrs), "coords": scalars}, options)
 
@@ -82,12 +88,28 @@ def import_dataset(
             "chunks": _chunks(options, dims[own]),
         }
         given |= {"concat_dim": None, "key": None} if file else {}
+        # Bounds in other units would be joined as if they were in the same.
+        given |= {"assume_same": False} if listed[own]["is_bounds"] else {}
         client.import_files(f"{name}.{own}", file or sources, own, **given).result()
 
     writes = {own: partial(write, own) for own in listed}
     _write(client, name, writes, list(listed), found["labels"], options)
     if left_out := found["left_out"]:
-        warnings.warn(f"{', '.join(left_out)} cannot be arrays of this dataset", stacklevel=3)
+        why = "being text, in an inner group, or not the same in every file"
+        warnings.warn(f"{', '.join(left_out)} cannot be in this dataset, {why}", stacklevel=3)
+    if dim:
+        fixed = [it["name"] for it in found["variables"] if it["file"] and not it["is_bounds"]]
+        scalars = found["labels"]["coords"]
+        _warn_unread(
+            fixed + [it["name"] for it in scalars if "grid_mapping_name" not in it["attrs"]]
+        )
+
+
+def _warn_unread(names: Sequence[object]) -> None:
+    if listed := ", ".join(map(str, names)):
+        warnings.warn(
+            f"{listed} do not lie along the dimension, and are not appended", stacklevel=4
+        )
 
 
 def _check(names: list[str], dims: Mapping[str, list[str]], options: Json) -> None:

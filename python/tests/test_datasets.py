@@ -113,7 +113,8 @@ def test_a_series_on_the_command_line(site: Cluster, folder: Path, scheme: str) 
 def test_a_series_on_the_nodes(site: Cluster, folder: Path) -> None:
     client, name = halocline.connect(site.dir), fresh()
     client.import_dataset(name, f"file://{folder}/[01].nc")
-    check(client.import_dataset(name, f"file://{folder}/2.nc", append_dim="time").to_xarray())
+    with pytest.warns(match="^depth do not"):
+        check(client.import_dataset(name, f"file://{folder}/2.nc", append_dim="time").to_xarray())
     assert list(client.import_dataset(fresh(), f"file://{folder}/*.nc", "sst")) == ["sst"]
     with pytest.raises(Invalid, match='no array "sss"'):
         client.import_dataset(fresh(), f"file://{folder}/*.nc", ["sss"])
@@ -130,13 +131,31 @@ def test_files_of_one_step_each(cluster: Cluster, client: halocline.Client, tmp_
         check(found, due.drop_vars("note"))
 
 
-def test_bounds_in_other_units_are_not_joined(cluster: Cluster, tmp_path: Path) -> None:
-    for nth in range(2):
-        units = {"time": {"units": f"days since 200{nth}-01-01"}}
-        DATA.isel(time=[nth]).to_netcdf(tmp_path / f"{nth}.nc", encoding=units)
-    refusal = cluster.run("import", tmp_path / "*.nc", fresh(), "--dataset", check=False).stderr
-    assert "cannot import time_bnds" in refusal
-    assert "units" in refusal
+def test_what_differs_between_files_is_named(
+    cluster: Cluster, client: halocline.Client, tmp_path: Path
+) -> None:
+    for nth in range(4):
+        units = {"time": {"units": f"days since 200{nth // 2}-01-01"}}
+        day = DATA.isel(time=[nth]).assign(mean=nth, ice=DATA.lat * (nth == 1))
+        day.to_netcdf(tmp_path / f"{nth}.nc", encoding=units)
+    done = cluster.run("import", tmp_path / "*.nc", name := fresh(), "--dataset", "--json")
+    assert sorted(json.loads(done.stdout)["left_out"]) == ["ice", "mean", "time_bnds"]
+    assert set(client.dataset(name).compute()) == {"sst", "count", "depth", "lat_bnds", "crs"}
+
+    cluster.run("import", tmp_path / "0.nc", name := fresh(), "--dataset")
+    append = [name, "--dataset", "--append-dim=time", "--assume-same"]
+    assert "depth, ice, mean do not" in cluster.run("import", tmp_path / "1.nc", *append).stderr
+    assert "--variables" in cluster.run("import", tmp_path / "2.nc", *append, check=False).stderr
+    assert client[f"{name}.time_bnds"].shape == (2, 2)
+    with pytest.warns(match="^depth do not"):
+        client.put(name, DATA.isel(time=[2]).assign(depth=DATA.depth + 1), append_dim="time")
+
+
+def test_variables_of_times(client: halocline.Client) -> None:
+    times = xr.Dataset(
+        {"run": DATA.time[0].drop_vars("time"), "lead": DATA.time - DATA.time.values[0]}
+    )
+    xr.testing.assert_equal(client.put(fresh(), times).compute(), times)
 
 
 def test_results(stored: halocline.Dataset, client: halocline.Client, tmp_path: Path) -> None:

@@ -38,7 +38,8 @@ pub fn wanted(request: &ContentsRequest) -> Wanted {
 
 /// The answer to that.
 pub fn listed(found: halocline_formats::Contents) -> Contents {
-    let variable = |Listed { name, dims, file }| FileVariable { name, dims, file };
+    let variable =
+        |Listed { name, dims, is_bounds, file }| FileVariable { name, dims, is_bounds, file };
     Contents {
         variables: found.variables.into_iter().map(variable).collect(),
         labels: found.labels.into(),

@@ -5,11 +5,11 @@ use std::{
     sync::Arc,
 };
 
-use halocline_core::{ErrorKind, Labels, Result, ensure, error};
+use halocline_core::{Digest, ErrorKind, Labels, Result, ensure, error};
 
 use super::{
     coords, dataset,
-    dataset::{Content, Dataset, Variable, is_within},
+    dataset::{Content, Dataset, Variable, child, is_within},
     roles, store,
     zarr::Scope,
 };
@@ -17,7 +17,11 @@ use crate::{
     Question, Survey,
     cf::{self, Ranges},
     files::{Files, Pinned, about_file, fault},
+    grid,
 };
+
+/// The largest variable that is compared between files, and so read whole.
+const COMPARED_BYTES: u64 = 256 << 20;
 
 /// What the first of some files holds.
 #[derive(Default)]
@@ -26,7 +30,7 @@ pub struct Contents {
     pub variables: Vec<Listed>,
     /// The global attributes, and the scalar variables as coordinates.
     pub labels: Labels,
-    /// The variables that can be neither, such as text and those of inner groups.
+    /// The variables that can be neither, such as text, and those that differ from file to file.
     pub left_out: Vec<String>,
     /// The dimension along which the files follow one another, if they do.
     pub dim: Option<String>,
@@ -38,6 +42,8 @@ pub struct Listed {
     pub name: String,
     /// Its dimensions in one file.
     pub dims: Vec<String>,
+    /// Whether it holds a coordinate's bounds.
+    pub is_bounds: bool,
     /// The one file to read, if it does not lie along the dimension of the series.
     pub file: Option<PathBuf>,
 }
@@ -55,11 +61,13 @@ impl Contents {
     pub fn of(files: &Arc<dyn Files>, paths: Vec<PathBuf>, wanted: Wanted) -> Result<Self> {
         let Wanted { variables, mut question } = wanted;
         let first = paths.first().ok_or_else(|| error!(Invalid, "name a file to import"))?.clone();
-        let read = Self::read(files, &first, &variables).map_err(about_file(&first));
-        let (mut contents, described) = read?;
+        let (mut contents, described) = open(files, &first, |dataset, group| {
+            let described = Described::of(dataset);
+            Ok((Self::list(dataset, group, &variables, &described)?, described))
+        })?;
         let largest = contents.variables.iter().max_by_key(|it| it.dims.len());
         question.variable = largest.map(|it| it.name.clone());
-        contents.dim = Survey::of(files, paths, question)?.question.dim;
+        contents.dim = Survey::of(files, paths.clone(), question)?.question.dim;
         let Some(dim) = &contents.dim else { return Ok(contents) };
         // If each file is one step, all but the bounds of its grid belong to that step.
         let is_stacked = !described.is_dim(dim);
@@ -70,19 +78,42 @@ impl Contents {
             };
             variable.file = (!is_along).then(|| first.clone());
         }
+        for name in contents.differing(files, &paths)? {
+            ensure!(
+                !variables.contains(&name),
+                Invalid,
+                "{name:?} cannot be joined: its cells or its units may differ from file to file"
+            );
+            contents.variables.retain(|it| it.name != name);
+            contents.labels.coords.retain(|it| it.name != name);
+            contents.left_out.push(name);
+        }
         Ok(contents)
     }
 
-    fn read(files: &Arc<dyn Files>, path: &Path, wanted: &[String]) -> Result<(Self, Described)> {
-        let (root, group) = store::find(&**files, path).map_err(|cause| fault(&cause))?;
-        let watched = Pinned::new(files.clone(), None);
-        watched.vouch(|| {
-            let file = watched.open(&root).map_err(|cause| fault(&cause))?;
-            file.iter().for_each(|file| file.flush());
-            let dataset = dataset(&watched, &root, file, Scope::Around(&group))?;
-            let described = Described::of(&dataset);
-            Ok((Self::list(&dataset, &group, wanted, &described)?, described))
-        })
+    /// What would be taken from the first file alone, but is not known to be the same in all. Bounds
+    /// that are joined must have the same units.
+    fn differing(&self, files: &Arc<dyn Files>, paths: &[PathBuf]) -> Result<Vec<String>> {
+        let arrays = self.variables.iter().filter(|it| it.is_bounds || it.file.is_some());
+        let arrays = arrays.map(|it| (it.name.clone(), it.file.is_some(), None));
+        let scalars = self.labels.coords.iter().map(|it| (it.name.clone(), true, None));
+        let (mut same, mut differing) = (Vec::from_iter(arrays.chain(scalars)), Vec::new());
+        for path in paths.iter().filter(|_| paths.len() > 1) {
+            if same.is_empty() {
+                break;
+            }
+            open(files, path, |dataset, group| {
+                for (name, is_whole, first) in &mut same {
+                    let found = fingerprint(dataset, &child(group, name), *is_whole)?;
+                    if found.is_none() || *first.get_or_insert(found) != found {
+                        differing.push(name.clone());
+                    }
+                }
+                Ok(())
+            })?;
+            same.retain(|it| !differing.contains(&it.0));
+        }
+        Ok(differing)
     }
 
     fn list(
@@ -130,11 +161,45 @@ impl Contents {
             }
         }
         arrays.retain(|it| wanted.is_empty() || wanted.iter().any(|name| name == it.name()));
-        let listed =
-            |it: &Variable| Listed { name: it.name().into(), dims: it.dims.clone(), file: None };
+        let listed = |it: &Variable| Listed {
+            name: it.name().into(),
+            dims: it.dims.clone(),
+            is_bounds: described.owner(it.name()).is_some(),
+            file: None,
+        };
         contents.variables = arrays.into_iter().map(listed).collect();
         Ok(contents)
     }
+}
+
+/// Calls `look` with a file's variables, and the group that its path names.
+fn open<T>(
+    files: &Arc<dyn Files>,
+    path: &Path,
+    look: impl FnOnce(&Dataset, &str) -> Result<T>,
+) -> Result<T> {
+    let found = store::find(&**files, path).map_err(|cause| fault(&cause));
+    let looked = found.and_then(|(root, group)| {
+        let watched = Pinned::new(files.clone(), None);
+        watched.vouch(|| {
+            let file = watched.open(&root).map_err(|cause| fault(&cause))?;
+            file.iter().for_each(|file| file.flush());
+            look(&dataset(&watched, &root, file, Scope::Around(&group))?, &group)
+        })
+    });
+    looked.map_err(about_file(path))
+}
+
+/// A hash of a variable's units, and if `is_whole` of its cells. None if it is absent or too large.
+fn fingerprint(dataset: &Dataset, path: &str, is_whole: bool) -> Result<Option<Digest>> {
+    let variable = dataset.variables.iter().find(|it| it.path == path);
+    let fits = |it: &&Variable| !is_whole || grid::bytes(&it.shape, 8) <= COMPARED_BYTES;
+    let Some(variable) = variable.filter(fits) else { return Ok(None) };
+    let owner = roles::bounded(dataset, variable).unwrap_or(variable);
+    let units = ["units", "calendar"]
+        .map(|name| cf::text(&variable.attrs, name).or_else(|| cf::text(&owner.attrs, name)));
+    let cells = is_whole.then(|| coords::read(dataset, variable, Ranges::Mask)).transpose()?;
+    Ok(Some(Digest::of_value(&(units, cells.map(|it| it.0.values)))))
 }
 
 /// A file's dimensions, and the name of each variable of bounds with that of its coordinate.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use halocline_core::{ErrorKind, Pick, Step, check_name};
+use halocline_core::{Attrs, ErrorKind, Pick, Step, check_name};
 use halocline_formats::files::{Files, Listing, LocalFiles};
 use serde_json::json;
 
@@ -20,7 +20,14 @@ pub async fn import(given: Arguments, client: &Client, out: Output) -> Result<()
     ensure!(region.is_none(), "a region is written to one array, such as {name}.VARIABLE");
     let Contents { mut variables, labels, left_out, concat_dim } =
         contents(&given, append_dim.clone(), client).await?;
-    variables.retain(|it| append_dim.is_none() || it.file.is_none());
+    let mut passed = Vec::new();
+    if append_dim.is_some() {
+        let fixed = variables.extract_if(.., |it| it.file.is_some());
+        passed.extend(fixed.filter(|it| !it.is_bounds).map(|it| it.name));
+        let is_data = |attrs: &Attrs| !attrs.contains_key("grid_mapping_name");
+        passed
+            .extend(labels.coords.iter().filter(|it| is_data(&it.attrs)).map(|it| it.name.clone()));
+    }
     ensure!(!variables.is_empty(), "no variable lies along the dimension");
     let is_along =
         |dims: &[String], dim: &String| dims.contains(dim) || concat_dim.as_ref() == Some(dim);
@@ -53,6 +60,8 @@ pub async fn import(given: Arguments, client: &Client, out: Output) -> Result<()
         (Vec::from_iter(variables.iter().map(|it| it.name.clone())), Vec::new());
     for (variable, array) in variables.into_iter().zip(arrays) {
         let mut own = Arguments { name: array, variable: Some(variable.name), ..given.clone() };
+        // Bounds in other units would be joined as if they were in the same.
+        own.assume_same &= !variable.is_bounds;
         own.concat_dim.clone_from(&concat_dim);
         own.chunks.retain(|it| is_along(&variable.dims, &it.dim));
         if let Some(file) = variable.file {
@@ -62,6 +71,7 @@ pub async fn import(given: Arguments, client: &Client, out: Output) -> Result<()
         let (done, left) = names.split_at(jobs.len());
         let job =
             own.import(client, out, !out.json).await.with_context(|| match (done, &append_dim) {
+                ([], _) if variable.is_bounds => format!("cannot import the bounds {}, whatever --assume-same says; leave them out with --variables", left[0]),
                 ([], _) => format!("cannot import {}", left[0]),
                 (_, None) => format!(
                     "stored {} but not {}, so a repeat needs --overwrite",
@@ -77,7 +87,12 @@ pub async fn import(given: Arguments, client: &Client, out: Output) -> Result<()
         jobs.push(job?);
     }
     if !left_out.is_empty() {
-        complain(format_args!("note: {} cannot be arrays of this dataset", left_out.join(", ")));
+        let why = "being text, in an inner group, or not the same in every file";
+        complain(format_args!("note: {} cannot be in this dataset, {why}", left_out.join(", ")));
+    }
+    if !passed.is_empty() {
+        let names = passed.join(", ");
+        complain(format_args!("note: {names} do not lie along the dimension, and were not read"));
     }
     let text = format!("The dataset {name} has taken {}.", counted(names.len() as u64, "variable"));
     if append_dim.is_none() {

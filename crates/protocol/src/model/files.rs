@@ -81,7 +81,7 @@ pub struct Contents {
     pub variables: Vec<FileVariable>,
     /// The global attributes, and the scalar variables as coordinates.
     pub labels: Labels,
-    /// The variables that can be neither.
+    /// The variables that can be neither, or that would be the first file's but differ in another.
     pub left_out: Vec<String>,
     /// The dimension along which the files follow one another, if they do.
     pub concat_dim: Option<String>,
@@ -94,6 +94,8 @@ pub struct FileVariable {
     pub name: String,
     /// Its dimensions in one file.
     pub dims: Vec<String>,
+    /// Whether it holds a coordinate's bounds.
+    pub is_bounds: bool,
     /// The one file to read, if it does not lie along `concat_dim`.
     #[schema(value_type = Option<String>)]
     pub file: Option<std::path::PathBuf>,
