@@ -229,6 +229,7 @@ impl<'a> Tally<'a> {
         for index in self.shards_of(node) {
             self.shard(index).tasks.entry(node).and_modify(|task| task.state = TaskState::Working);
             self.count_receipts(index);
+            self.review_stripe(index);
         }
     }
 
@@ -236,7 +237,11 @@ impl<'a> Tally<'a> {
     pub fn lose(&mut self, node: NodeId) {
         self.roll.note_silence(node, self.now);
         self.speeds.note_silence(node, self.now);
-        self.shards_of(node).into_iter().for_each(|index| self.count_receipts(index));
+        for index in self.shards_of(node) {
+            self.count_receipts(index);
+            // Any other holder of the shard may have another place in its stripe.
+            self.review_stripe(index);
+        }
     }
 
     /// Lets time pass, and takes in the catalog's view. Gives the nodes whose tasks have changed.
