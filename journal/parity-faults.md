@@ -22,6 +22,7 @@ Running the **existing** tests with parity forced on found far more than the see
 | A repair or a move wrote each version's bricks again, where they had shared files | Forced tests | A member links bricks and tiles whose hashes match the row's index. A parity links rows with the same keys, if its manifest's hash then matches |
 | A new node never finished joining beside a stream of jobs, since each output had new sets to even out | Forced tests | It takes no place in a stripe that was planned after it joined |
 | A job failed with two nodes down, since a keeper did not fall back on its own copy of the source | Forced tests, and one seed | It does now |
+| A job failed with "a shard is unprotected". Losing a node did not review its stripes, so a stage could seem finished without a whole one | One seed | It does now. That cause was found by reading the code, since the seed takes another course with the remedy |
 | A stripe that committed after several drains had been accepted left one with nowhere to go | Reading the code | The catalog refuses that commit, and the job makes copies |
 
 Before those remedies and [reuse](precedents.md), 17 of 166 simulated scripts and 12 of 148 tests of real clusters failed with parity forced on.
@@ -33,14 +34,17 @@ The others among them count copies, readings or reused bricks, or time a job bes
 |---|---|---|---|
 | ddcc041 | 1,680 | 760 | 3 |
 | ad73350, with the remedy for joining | 830 | 390 | 1 |
+| a2ef87f, which has reuse | 760 | 340 | 1 |
+| 6a03efc | 700 | 280 | 1 |
 
-No seed lost data or gave a wrong answer. One failure was the keeper's, above. The other three are open, and in each a job had not ended after ten minutes.
+No seed lost data or gave a wrong answer. Two failures are in the table of faults. The other four are open, and in each a job had not ended after ten minutes.
 
-- In 3000000125 and 3000000655 it was an upload, which has no parity. It kept passing between coordinators, while some replicas lacked a part and could not reach the one that had it.
+- In 3000000125 and 3000000655, and seemingly in 3000004230, it was an upload, which has no parity. It kept passing between coordinators, while some replicas lacked a part and could not reach the one that had it.
 - In 3000011114, with `--flawed`, it was a scan beside an isolated node, while calls between the others kept failing too. The cause was not found.
 
 ## Where parity is still weaker
 
 - **Too few nodes.** Copies are repaired in full on any three nodes. A stripe of ten needs ten, so the third lasting loss among twelve nodes leaves a lower margin, which `status` shows.
+- **A resubmit with nodes down** computes again the shards that they hold. The history check twice saw one that reused some bricks but no whole chunk, which it now allows for parity, as it does in a black-out.
 - **Identical jobs in flight.** Four of them wrote 2.6 times what one writes.
 - **Lost messages.** A rebuilt tile needs many calls to succeed, where a copy needs one of three.
