@@ -23,7 +23,7 @@ use tokio::{
     time::timeout,
 };
 
-use super::{PATIENCE, Pace, STRETCHES_AHEAD, spawn};
+use super::{PATIENCE, Pace, STRETCHES_AHEAD, loads::Loads, spawn};
 use crate::{
     local::{LocalNode, Reservation},
     wire::Relayed,
@@ -35,6 +35,7 @@ const WINDOW: usize = 32;
 const OPEN_BRICKS: usize = 4;
 
 pub struct Feed {
+    pub loads: Loads,
     local: LocalNode,
     account: Account,
     voters: BTreeSet<NodeId>,
@@ -56,6 +57,12 @@ struct State {
     laggards: BTreeSet<NodeId>,
 }
 
+/// A stretch on the disk, with its tiles if they are in memory already.
+struct Wanted {
+    stretch: Arc<Stretch>,
+    loaded: Option<Vec<Bytes>>,
+}
+
 struct Kept {
     name: Relayed,
     /// The voters that have yet to take it.
@@ -74,6 +81,7 @@ impl Feed {
         account: &Account,
     ) -> Self {
         Self {
+            loads: Loads::default(),
             local: local.clone(),
             account: account.clone(),
             voters: keepers.iter().copied().chain([local.me().id]).collect(),
@@ -87,12 +95,13 @@ impl Feed {
     /// Gives a voter a stretch.
     pub async fn take(&self, name: Relayed, taker: NodeId) -> Result<Vec<Bytes>> {
         let stretch = Arc::new(self.locate(&name).await?);
+        let wanted = Wanted { stretch, loaded: self.loads.tiles(&name).await };
         let (mut changes, mut has_waited) = (self.state.subscribe(), false);
         loop {
             let mut reading = None;
             self.state.send_if_modified(|state| {
                 let found = state.find(&name, taker);
-                reading = found.or_else(|| self.begin(state, (&name, &stretch), taker, has_waited));
+                reading = found.or_else(|| self.begin(state, (&name, &wanted), taker, has_waited));
                 reading.is_some()
             });
             if let Some(reading) = reading {
@@ -133,14 +142,14 @@ impl Feed {
     fn begin(
         &self,
         state: &mut State,
-        (name, stretch): (&Relayed, &Arc<Stretch>),
+        (name, wanted): (&Relayed, &Wanted),
         taker: NodeId,
         has_waited: bool,
     ) -> Option<Reading> {
         if state.laggards.contains(&taker) {
-            return Some(self.read(stretch.clone()));
+            return Some(self.read(wanted));
         }
-        let (memory, bytes) = (&self.local.memory, stretch.memory_bytes());
+        let (memory, bytes) = (&self.local.memory, wanted.stretch.memory_bytes());
         let _memory = memory.windows.try_reserve(bytes).filter(|_| memory.unreserved() > 0);
         let window = if _memory.is_some() { WINDOW } else { STRETCHES_AHEAD };
         if state.kept.len() >= window * self.lanes {
@@ -151,13 +160,16 @@ impl Feed {
             let unwanted = state.kept.iter().position(|it| it.left.is_subset(&state.laggards));
             state.kept.remove(unwanted.or(has_waited.then_some(0))?);
         }
-        let (reading, left) = (self.read(stretch.clone()), &self.voters - &[taker].into());
+        let (reading, left) = (self.read(wanted), &self.voters - &[taker].into());
         state.kept.push_back(Kept { name: name.clone(), left, reading: reading.clone(), _memory });
         Some(reading)
     }
 
-    fn read(&self, stretch: Arc<Stretch>) -> Reading {
-        let (store, pace) = (self.local.store.clone(), self.pace.clone());
+    fn read(&self, Wanted { stretch, loaded }: &Wanted) -> Reading {
+        if let Some(tiles) = loaded.clone() {
+            return spawn(async { Ok(tiles) }).shared();
+        }
+        let (store, pace, stretch) = (self.local.store.clone(), self.pace.clone(), stretch.clone());
         let reading = async move { store.read_stretch(stretch, Reach::Exact).await };
         spawn(async move { pace.in_turn(reading).await }).shared()
     }
