@@ -24,7 +24,7 @@ use self::rebuild::Rebuilder;
 pub use self::{
     open::{LoadedBrick, OpenBrick},
     rebuild::Places,
-    relay::{Feed, Holder, Lane, Load, Pace, Relay, Turns},
+    relay::{Feed, Holder, Lane, Pace, Relay, Turns},
     run::{Run, run_length},
 };
 use crate::{

@@ -31,8 +31,8 @@ use crate::{
     source::Feed,
     timeouts,
     wire::{
-        Folded, Loan, Outline, Outlook, Report, RunId, Sealed, Setup, ShardTask, Spec, TaskNumber,
-        TaskState, Vote,
+        Folded, Loan, Outline, Outlook, Report, RunId, Sealed, Setup, ShardTask, Spec, StripePlan,
+        TaskNumber, TaskState, Vote,
     },
 };
 
@@ -166,7 +166,7 @@ impl Run {
     }
 
     pub fn feed(&self, shard: u32) -> Option<&Feed> {
-        self.context.stripes.feed(shard)
+        self.context.stripes.relay(shard)?.feed()
     }
 
     /// The manifest of a shard that this node feeds to keepers, if it has been read.
@@ -217,8 +217,9 @@ impl Run {
         self.context.progress.note_bricks(shard.index, bricks.len());
         self.maker.choose_disk(shard, &bricks);
         let held = self.feed(shard.index).and(self.context.stripes.of(shard.index));
-        let at_once = self.context.local.workers().cores() + 3;
-        self.maker.order(&mut bricks, held.map_or(at_once, |plan| plan.lanes));
+        let lanes = held.map_or(self.context.local.workers().cores() + 3, |plan| plan.lanes);
+        let at_once = held.map_or(lanes, StripePlan::bricks_at_once);
+        self.maker.order(&mut bricks, lanes);
         self.context.resources.line_up(shard.index, &bricks);
         let make = |brick| self.maker.make(shard, brick).boxed();
         let sealed = seal(&self.context, shard, bricks, at_once, make).await?;

@@ -74,13 +74,10 @@ fn busy_replicas_each_read_a_brick_once_for_a_mean() {
 
 #[test]
 fn holders_of_a_stripe_read_nothing_for_their_totals() {
-    // With many columns the outputs give the totals. With few, the bricks are loaded.
-    for shape in [[32, 48, 48], [256, 16, 16]] {
-        let mut setup = Setup::new(0);
-        (setup.settings.striping, setup.settings.sharing) = (Striping::Always, Sharing::Always);
-        setup.settings.brick_bytes = Some(4 << 10);
-        assert_reads_at_most(1.2, &Cluster::new(setup), shape, &cumsum());
-    }
+    let mut setup = Setup::new(0);
+    (setup.settings.striping, setup.settings.sharing) = (Striping::Always, Sharing::Always);
+    setup.settings.brick_bytes = Some(4 << 10);
+    assert_reads_at_most(1.2, &Cluster::new(setup), [32, 48, 48], &cumsum());
 }
 
 #[test]

@@ -19,12 +19,6 @@ pub struct LoadedBrick {
 }
 
 impl LoadedBrick {
-    /// The tiles with these numbers, if it is that brick and has them all.
-    pub fn stored(&self, entry: Entry, tiles: &[u64]) -> Option<Vec<Bytes>> {
-        let tiles = tiles.iter().map(|number| self.tiles.get(number).cloned());
-        (entry == self.entry).then(|| tiles.collect())?
-    }
-
     /// Opens it for one pass, which touches no disk.
     pub fn open(&self, source: Source) -> OpenBrick {
         let brick = OpenBrick::elsewhere(source, self.entry, self.contents.clone());

@@ -19,8 +19,7 @@ impl OpenBrick {
     pub fn take_from(&mut self, relay: Arc<Relay>) {
         // If the relay fails, a keeper's own copy may be the only one that is left.
         self.source.is_held |= self.own.take().is_some();
-        (self.relay, self.source.voters, self.is_loaded) = (Some(relay), None, false);
-        self.arrived.clear();
+        (self.relay, self.source.voters) = (Some(relay), None);
     }
 
     pub(super) fn stream_from(

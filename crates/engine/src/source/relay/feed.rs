@@ -23,7 +23,7 @@ use tokio::{
     time::timeout,
 };
 
-use super::{PATIENCE, Pace, STRETCHES_AHEAD, loads::Loads, spawn};
+use super::{PATIENCE, Pace, STRETCHES_AHEAD, spawn};
 use crate::{
     local::{LocalNode, Reservation},
     wire::Relayed,
@@ -35,7 +35,6 @@ const WINDOW: usize = 32;
 const OPEN_BRICKS: usize = 4;
 
 pub struct Feed {
-    pub loads: Loads,
     local: LocalNode,
     account: Account,
     voters: BTreeSet<NodeId>,
@@ -57,12 +56,6 @@ struct State {
     laggards: BTreeSet<NodeId>,
 }
 
-/// A stretch on the disk, with its tiles if they are in memory already.
-struct Wanted {
-    stretch: Arc<Stretch>,
-    loaded: Option<Vec<Bytes>>,
-}
-
 struct Kept {
     name: Relayed,
     /// The voters that have yet to take it.
@@ -81,7 +74,6 @@ impl Feed {
         account: &Account,
     ) -> Self {
         Self {
-            loads: Loads::default(),
             local: local.clone(),
             account: account.clone(),
             voters: keepers.iter().copied().chain([local.me().id]).collect(),
@@ -95,13 +87,12 @@ impl Feed {
     /// Gives a voter a stretch.
     pub async fn take(&self, name: Relayed, taker: NodeId) -> Result<Vec<Bytes>> {
         let stretch = Arc::new(self.locate(&name).await?);
-        let wanted = Wanted { stretch, loaded: self.loads.tiles(&name).await };
         let (mut changes, mut has_waited) = (self.state.subscribe(), false);
         loop {
             let mut reading = None;
             self.state.send_if_modified(|state| {
                 let found = state.find(&name, taker);
-                reading = found.or_else(|| self.begin(state, (&name, &wanted), taker, has_waited));
+                reading = found.or_else(|| self.begin(state, (&name, &stretch), taker, has_waited));
                 reading.is_some()
             });
             if let Some(reading) = reading {
@@ -142,14 +133,14 @@ impl Feed {
     fn begin(
         &self,
         state: &mut State,
-        (name, wanted): (&Relayed, &Wanted),
+        (name, stretch): (&Relayed, &Arc<Stretch>),
         taker: NodeId,
         has_waited: bool,
     ) -> Option<Reading> {
         if state.laggards.contains(&taker) {
-            return Some(self.read(wanted));
+            return Some(self.read(stretch.clone()));
         }
-        let (memory, bytes) = (&self.local.memory, wanted.stretch.memory_bytes());
+        let (memory, bytes) = (&self.local.memory, stretch.memory_bytes());
         let _memory = memory.windows.try_reserve(bytes).filter(|_| memory.unreserved() > 0);
         let window = if _memory.is_some() { WINDOW } else { STRETCHES_AHEAD };
         if state.kept.len() >= window * self.lanes {
@@ -160,16 +151,13 @@ impl Feed {
             let unwanted = state.kept.iter().position(|it| it.left.is_subset(&state.laggards));
             state.kept.remove(unwanted.or(has_waited.then_some(0))?);
         }
-        let (reading, left) = (self.read(wanted), &self.voters - &[taker].into());
+        let (reading, left) = (self.read(stretch.clone()), &self.voters - &[taker].into());
         state.kept.push_back(Kept { name: name.clone(), left, reading: reading.clone(), _memory });
         Some(reading)
     }
 
-    fn read(&self, Wanted { stretch, loaded }: &Wanted) -> Reading {
-        if let Some(tiles) = loaded.clone() {
-            return spawn(async { Ok(tiles) }).shared();
-        }
-        let (store, pace, stretch) = (self.local.store.clone(), self.pace.clone(), stretch.clone());
+    fn read(&self, stretch: Arc<Stretch>) -> Reading {
+        let (store, pace) = (self.local.store.clone(), self.pace.clone());
         let reading = async move { store.read_stretch(stretch, Reach::Exact).await };
         spawn(async move { pace.in_turn(reading).await }).shared()
     }

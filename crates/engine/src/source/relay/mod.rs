@@ -7,7 +7,6 @@
 //! nothing here uses any other copy. So nobody waits here for a node that is known to be slow.
 
 mod feed;
-mod loads;
 mod pace;
 
 use std::{sync::Arc, time::Duration};
@@ -26,7 +25,6 @@ use tokio::{
 
 pub use self::{
     feed::Feed,
-    loads::Load,
     pace::{Pace, Turns},
 };
 use crate::{

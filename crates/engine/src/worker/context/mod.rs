@@ -128,9 +128,6 @@ impl Context {
 
     /// Those with whom this node may share the reading of a brick.
     pub fn voters(&self, brick: BrickId, account: &Account) -> Option<Arc<Voters>> {
-        if self.stripes.feed(self.plan.layout().shard_of(brick)).is_some() {
-            return None;
-        }
         let (nodes, place) = (self.routes.replicas(brick), self.resources.place(brick));
         Voters::new(&self.scheduler, nodes, place, account)
     }

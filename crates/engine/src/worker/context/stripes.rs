@@ -64,17 +64,6 @@ impl Stripes {
         Some(plan.nodes[plan.stripe.place_of(shard)?])
     }
 
-    /// None unless this node is the shard's holder.
-    pub fn feed(&self, shard: u32) -> Option<&Feed> {
-        self.relay(shard)?.feed()
-    }
-
-    /// How many bricks this node makes at a time as a holder.
-    pub fn held_lanes(&self) -> usize {
-        let held = self.plans.iter().filter(|(shard, _)| self.feed(**shard).is_some());
-        held.map(|(_, plan)| plan.lanes).sum()
-    }
-
     /// How many shards are in stripes, in the whole cluster.
     pub fn members(&self) -> usize {
         self.plans.len()

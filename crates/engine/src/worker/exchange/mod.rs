@@ -221,15 +221,8 @@ impl Exchange {
     }
 
     /// Waits until a brick is at the head of this node's queue and is loaded, if the run has one.
-    /// A keeper loads nothing, and nor does a holder whose outputs give the totals.
     pub async fn ticket<'a>(self: &'a Arc<Self>, brick: BrickId) -> Option<Ticket<'a>> {
-        let (queue, stripes) = (self.queue.as_ref()?, &self.context.stripes);
-        let shard = self.plan.layout().shard_of(brick);
-        if stripes.relay(shard).is_some()
-            && (stripes.feed(shard).is_none() || self.held_totals.is_some())
-        {
-            return None;
-        }
+        let queue = self.queue.as_ref()?;
         let has_part = |scan| ScanOperator::new(self, scan).part_in_total(brick).is_some();
         let is_summarised = queue.scans().any(has_part);
         queue.join(brick, is_summarised).await

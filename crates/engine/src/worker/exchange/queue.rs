@@ -9,8 +9,6 @@
 //! brick that is being read, or an output that has all its inputs. Neither waits for a summary, so
 //! no wait closes a circle. A node without work lets one summary *overtake*, and read for itself.
 //!
-//! A striped shard's bricks queue on their holder alone, whose feed relays what is loaded.
-//!
 //! A source that is in the page cache gains nothing by this, so its bricks do not queue.
 
 use std::{
@@ -30,7 +28,7 @@ use tokio::{
 use super::summaries::grace;
 use crate::{
     local::{Reservation, Sharing},
-    source::{Load, LoadedBrick, OpenBrick},
+    source::{LoadedBrick, OpenBrick},
     timeouts,
     worker::{context::Context, plan::FormulaPlan},
 };
@@ -90,7 +88,6 @@ impl Drop for Mark {
 pub struct Ticket<'a> {
     queue: &'a BrickQueue,
     _loaded: Option<(Vec<Arc<LoadedBrick>>, Reservation)>,
-    _fed: Option<Load<'a>>,
     queued: Mark,
 }
 
@@ -120,7 +117,6 @@ impl BrickQueue {
         let own =
             bricks * u64::from(local.catalog.copies()) / context.routes.nodes().len().max(1) as u64;
         let head = (2 * local.memory.kept_tiles.bytes() / brick_bytes).max(cores as u64 + 4);
-        let head = head.max(2 * context.stripes.held_lanes() as u64);
         let may_share =
             local.settings.sharing.covers(context.resources.output_account().priority());
         (!scans.is_empty() && (may_share || own >= 2 * head)).then(|| Self {
@@ -208,15 +204,15 @@ impl BrickQueue {
         let rank = self.rank(brick);
         let sets: [Set; 3] = [|it| &mut it.queued, |it| &mut it.roomless, |it| &mut it.unloaded];
         let [queued, roomless, _unloaded] = sets.map(|set| self.mark(rank, set));
-        let feed = self.context.stripes.feed(self.plan.layout().shard_of(brick));
-        let fed = feed.map(|feed| feed.loads.expect(brick));
         if !self.is_cold(brick).await {
             return None;
         }
         self.until(|state| state.queued.range(..rank).nth(self.head - 1).is_none()).await;
-        let loaded = self.load(brick, is_summarised, roomless).await;
-        let _fed = fed.zip(loaded.as_ref()).map(|(fed, (parts, _))| fed.end(parts));
-        Some(Ticket { queue: self, _loaded: loaded, _fed, queued })
+        Some(Ticket {
+            queue: self,
+            _loaded: self.load(brick, is_summarised, roomless).await,
+            queued,
+        })
     }
 
     /// None leaves each pass to read for itself, and to meet any failure.
@@ -258,13 +254,11 @@ impl BrickQueue {
         is_large && local.store.load().borrow().is_reading_cheap()
     }
 
-    /// Waits for room in the queue's order. None if the brick would take too much of it, or if another
+    /// Waits for room in the queue's order. None if the brick would take most of it, or if another
     /// job keeps it all.
     async fn make_room(&self, rank: Rank, bytes: u64) -> Option<Reservation> {
         let budget = &self.context.local.memory.kept_tiles;
-        // Keepers wait for each shard that this node holds, so all must fit at once.
-        let at_once = self.context.stripes.held_lanes().max(1) as u64;
-        if (at_once + 1) * bytes > budget.bytes() {
+        if 2 * bytes > budget.bytes() {
             return None;
         }
         self.until(|state| state.roomless.range(..rank).next().is_none()).await;

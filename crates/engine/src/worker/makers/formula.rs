@@ -7,7 +7,7 @@ use halocline_core::{BrickId, Result, ShardId};
 use halocline_platform::Activity;
 use halocline_store::{Inheritance, Key, Size, parity::Imprint};
 use parking_lot::Mutex;
-use tokio::{sync::oneshot, time::Instant};
+use tokio::time::Instant;
 
 use super::{
     brick_plan::{BrickPlan, Work},
@@ -63,25 +63,15 @@ impl FormulaMaker {
         // A rerun links most bricks and finds most totals stored. So it does not wait for the brick
         // before it in its column, and it fetches the cells of halos only if it turns out to need them.
         let (previous, owed) = (self.reuse.previous_output(brick), self.exchange.owe_total(brick));
-        // A holder's bricks join the queue, and are summarised, before their relay has a place for them.
-        let (sender, ticket) = oneshot::channel();
-        let queueing = Box::pin(async {
-            let ticket =
-                OptionFuture::from(previous.is_none().then(|| self.exchange.ticket(brick)));
-            let ticket = ticket.await.flatten();
-            let total = ticket.as_ref().map(|_| self.exchange.summarise_ahead(brick));
-            drop(sender.send(ticket));
-            OptionFuture::from(total).await;
-        });
         let preparing = Box::pin(async {
-            let (column_turn, halos) = match previous {
-                Some(_) => (None, HaloFetch::Later),
-                None => (self.exchange.column_turn(brick).await, HaloFetch::Now),
+            let (place, halos) = match previous {
+                Some(_) => (Place::default(), HaloFetch::Later),
+                None => (self.take_place(brick).await, HaloFetch::Now),
             };
-            let place =
-                Place { column_turn, ticket: ticket.await.ok().flatten(), ..Place::default() };
             let memory = self.reserve_inputs(brick).await;
-            let inputs = self.gather_inputs(brick, halos).await?;
+            let total = place.ticket.as_ref().map(|_| self.exchange.summarise_ahead(brick));
+            let inputs =
+                join(self.gather_inputs(brick, halos), OptionFuture::from(total)).await.0?;
             let (key, term) =
                 (plan.brick_key(brick, inputs.output_key()), PendingTerm::of(&inputs));
             let lock = self.reuse.lock(key.cache_key).await;
@@ -90,7 +80,7 @@ impl FormulaMaker {
             Ok((deciding.await?, key, term, place, (lock, memory)))
         });
         let (lane, (decided, key, term, place, _held)) =
-            join(queueing, stripes.enter(shard.index, preparing)).await.1?;
+            stripes.enter(shard.index, preparing).await?;
         let place = Place { lane, owed, ..place };
         let ((placed, mut imprint), origin) = match decided {
             BrickPlan::Link(placed) => ((placed, Imprint::default()), Origin::Linked),
@@ -154,6 +144,15 @@ impl FormulaMaker {
         let resources = &self.context.resources;
         let _waiting = resources.output_account().lap(Activity::Reserve);
         resources.reserve_inputs(self.exchange.input_bytes(brick, &[self.plan.root()])).await
+    }
+
+    async fn take_place(&self, brick: BrickId) -> Place<'_> {
+        let column_turn = self.exchange.column_turn(brick).await;
+        // The voters of a striped shard keep to its relay's order, and not to the queue's.
+        if self.context.stripes.of(self.plan.layout().shard_of(brick)).is_some() {
+            return Place { column_turn, ..Place::default() };
+        }
+        Place { column_turn, ticket: self.exchange.ticket(brick).await, ..Place::default() }
     }
 
     /// Waits for whatever the brick needs from other nodes.
