@@ -8,6 +8,7 @@
 It is in `coordinator/protection/rule.rs`, and `Striping::WhenFaster` switches it on. An output gets parity if all of these hold.
 
 - It is on its source's grid, and one copy is expected to take 32 MiB on each node, and a third of its source. A running maximum or minimum is taken to be far smaller.
+- It is not a scan along time of [a narrow array](parity-speed.md#scans-that-cross-bricks).
 - The links have two thirds of the disks' rate, and sending the source twice takes less time than the disks would need for copies.
 - The cores are not the limit anyway. Their rate, 1.5 GB/s for each operator, is an estimate that no run has checked.
 

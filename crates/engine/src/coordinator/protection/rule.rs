@@ -3,7 +3,7 @@
 //! Parity writes half as much. But its keepers have no copy of the source, so that is sent twice,
 //! and so is the output whenever a later job reads it.
 
-use halocline_core::{Action, Formula, ScanKind};
+use halocline_core::{Action, Formula, Layout, ScanKind};
 
 use super::Choice;
 use crate::{
@@ -27,6 +27,7 @@ pub struct Demand {
     /// The cells of all its operators, for one vote.
     computed: u64,
     is_flat: bool,
+    is_narrow: bool,
 }
 
 impl Demand {
@@ -49,6 +50,7 @@ impl Demand {
             output: each(output * stored / f64::max(plain, 1.0)),
             computed: each(computed),
             is_flat: is_flat(formula),
+            is_narrow: is_narrow(formula, &spec.layout),
         }
     }
 
@@ -60,6 +62,8 @@ impl Demand {
             Some("the output is small")
         } else if self.is_flat || self.output < self.source / 3 {
             Some("the output is expected to be far smaller than its source")
+        } else if self.is_narrow {
+            Some("the array is so long and narrow that a scan with parity would read it twice")
         } else {
             None
         }
@@ -94,12 +98,24 @@ fn is_flat(formula: &Formula) -> bool {
     varies.last() == Some(&false)
 }
 
+/// Whether a scan along time crosses bricks, in fewer columns than there are shards. Holders would
+/// then read each brick again for its total, where the voters of copies share one reading.
+fn is_narrow(formula: &Formula, layout: &Layout) -> bool {
+    let (time, cells) = (layout.time_axis, &formula.root().wanted);
+    let mut operators = formula.operators.iter();
+    let positions = layout.positions(cells);
+    operators.any(|it| matches!(it.action, Action::Scan(scan) if scan.axis == time))
+        && positions.len(time) > 1
+        && positions.with(time, 0..1).cells() < layout.shards(cells).len() as u64
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     const GB: u64 = 1_000_000_000;
-    const SCAN: Demand = Demand { source: GB, output: GB, computed: 5 * GB, is_flat: false };
+    const SCAN: Demand =
+        Demand { source: GB, output: GB, computed: 5 * GB, is_flat: false, is_narrow: false };
 
     fn gets_parity(demand: Demand, disk_mb: u64, link_mb: u64, cores: u64) -> bool {
         let rates = Rates { disk: disk_mb * 1_000_000, link: link_mb * 1_000_000, cores };
@@ -119,6 +135,7 @@ mod tests {
         for demand in [
             Demand { output: GB / 4, ..SCAN },
             Demand { is_flat: true, ..SCAN },
+            Demand { is_narrow: true, ..SCAN },
             Demand { source: 1 << 20, output: 1 << 20, computed: 0, ..SCAN },
         ] {
             assert!(!gets_parity(demand, 40, 4000, 2));
