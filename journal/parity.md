@@ -13,7 +13,7 @@ One voter, the *holder*, stores a shard. The other two are the *keepers* of a st
 |---|---|---|
 | The catalog (`state/places.rs` there) | Each place is a replica set of one member, which lists its stripe's other places. States, bytes, moves and garbage needed no change | One set with ten places. Every use of a node's state would have needed a place too |
 | Planning (`coordinator/stripes.rs`) | Holders are evened out by bytes, then stripes, and keepers are matched to them. Stripes stay within groups of 12 to 23 nodes | Stripes of neighbouring shards. They store 1.35 copies and not 1.44, but their keepers' links would be uneven |
-| One reading (`source/relay.rs`) | The holder reads for whoever asks first. A voter may be 32 stretches ahead, and waits 2 s for a laggard | Shared reading's claims. They need a copy on each voter, and keepers seldom have one |
+| One reading (`source/relay.rs`) | The holder reads for whoever asks first. A voter may be up to 32 stretches ahead, and waits 2 s for a laggard | Shared reading's claims. They need a copy on each voter, and keepers seldom have one |
 | Votes (`coordinator/tally/stripes.rs`) | A keeper has a task at each member, so ballots, excuses and substitutes work as before. A shard in a stripe needs one receipt | One task for a stripe. Every rule about who owes a vote would have had a second case |
 | The same bytes | Each voter reports an *imprint*, which is a sum of hashes of its stored tiles | The holder's signature. Only keepers need one, since each checks its own sums and the two must agree |
 | Rebuilding (`source/rebuild.rs`) | The reader does it, once the holder fails, is silent or is slow. It asks the catalog for the places then | Keepers that rebuild for others. A node that serves tiles must wait for no other |
@@ -37,12 +37,7 @@ On the rig a job reads 1.01 sources, writes 1.44 outputs and sends 2.02 sources,
 The last two rows ran with the first one's reservations of memory. A keeper's pass now reserves 2.5 MB more than there, and a holder's 2.5 MB less, which has not been timed.
 An unoptimised build, at loads of 130 to 270, took from 1.35 to 4.1. In some of those runs healthy nodes were judged slow, and stripes dissolved.
 
-What stands between this and the targets, from each node's disk and link sampled twice a second:
-
-- **The links, for a cumsum on `even`.** Each node receives 256 MB and sends 235 to 280, which alone is 1.1 limits. They run at about four fifths of their rate, so a cumsum takes as long as an ffill.
-- **The start.** With the default memory, some nodes receive nothing for 2 s, and others read nothing. Most of that goes with 1 GiB. So a node's twelve passes probably do not all fit its buffers, and the others wait for the missing one.
-  Reserve a stripe's passes together, or make them smaller.
-- **The end.** The last second or more runs below half the rate, as the largest members finish alone. Giving each member a share of the link by what it has left should shorten that.
+[Later work](parity-speed.md) brought these to their targets.
 
 **A wrong guess.** The slow start was first blamed on holders that ran ahead and filled their disks. Holding them back made every run on `even` slower. Lost packets were not the cause either: TCP counted no timeout.
 
@@ -54,7 +49,6 @@ What stands between this and the targets, from each node's disk and link sampled
 4. **Who gets it** is [built, and its price is measured](parity-choice.md).
 5. **Groups are not stored.** They follow from the live nodes, and repair and growth ignore them, so the sets of three nodes whose loss is fatal will accumulate.
    That needs 24 nodes or more, and three losses at once. A cluster that shrinks below a stripe's width by deaths cannot repair it, and nothing converts it to copies unasked.
-6. **Memory.** Rows and rebuilding have budgets of 5/16 and 2/16 of `--memory`, on top of the others. A holder's windows are in no budget, and each can take 20 MB.
+6. **Memory.** Rows, their inputs and rebuilding have budgets on top of the others, and [a large smoothing can pass `--memory`](parity-speed.md#memory).
 7. **Pictures** are rebuilt while a holder is down, and a node fetches a row's index once for all its readers.
-8. **Speed.** A scan that uses the tree reads a striped brick again for its total. On a striped source, any of the three voters may be the one to summarise a brick, and not just its holder.
-   Planning ignores slow nodes' paces. Kills in mid-job have not been timed.
+8. **Speed.** Narrow arrays, summaries of a striped source and kills in mid-job are [still slow](parity-speed.md). Planning ignores slow nodes' paces.
