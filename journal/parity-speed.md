@@ -32,7 +32,7 @@ The busiest holder's share of a fair load, in a model of 12 nodes and 48 shards,
 Four also did best when it had few tries. Planning takes about 10 ms on 12 nodes, and 130 ms on 1,000, where the tries are capped and a ring of replicas is left at 1.09.
 
 **Wrong guesses.** The slow start was blamed on memory, and then on lost handshakes. Eight stretches on their way for each pass, in place of four, gave 1.26 and 1.27, which is no gain.
-A cumsum on `even` is now within about 15% of what its links need, of which the start and the last writes are over half.
+A cumsum on `even` is now within about a fifth of what its links need, of which the start and the last writes are over half.
 
 ## Scans that cross bricks
 
@@ -72,7 +72,7 @@ Two nodes died 4 s into a cumsum that takes about 8 s. **The target of 1.6 times
 | Before | 24.6 22.8 | 3.5 3.1 |
 | After | 15.5 22.3 | 2.2 3.5 |
 
-Three faults were found, which made stripes dissolve although they had lost only a holder:
+Three faults were found. The first and the last made stripes dissolve that had lost only a holder.
 
 - A shard that nobody had voted on could go only to its source's replicas. Those nearly always had a place in the stripe, which then dissolved at the very end. A spare node now takes it.
 - Two keepers and an excused holder make a quorum, so a new holder could be asked as late as the keepers' end. It is now asked at once, and so are the copies of a stripe that has dissolved.
