@@ -49,6 +49,8 @@ const APART: f64 = 0.65;
 const RECOVERED: f64 = 1.25;
 /// About how much longer a stage gets if one node's shards are made again on the others.
 const COST_OF_REPLACING: f64 = 0.2;
+/// The same if that dissolves a stripe.
+const COST_IN_STRIPES: f64 = 0.5;
 /// A node keeps its shards until it has lost this part of the stage's time, in case it recovers.
 const LEAST_LOSS: f64 = 0.05;
 /// The part of a stage after which substitutes would be too late to work alongside the others.
@@ -283,7 +285,12 @@ impl Speeds {
         // Until it has sealed its shards, it has something left.
         let left = (track.bricks() - track.bricks_done as f64).max(0.5);
         let finish = elapsed + left * a_brick / pace;
-        let will_be_late = lost >= PROOF && finish > (1.0 + COST_OF_REPLACING) * length;
+        let cost = if self.are_in_step { COST_IN_STRIPES } else { COST_OF_REPLACING };
+        // Sound nodes' cores may be mostly idle, so slow ones must be seen to fall behind.
+        let keeps_up = track.gauges[Resource::Cores as usize].is_bottleneck()
+            && elapsed * track.bricks() / (track.bricks_done + 1) as f64 <= (1.0 + cost) * length;
+        let will_be_late =
+            lost >= PROOF && finish > (1.0 + COST_OF_REPLACING) * length && !keeps_up;
         // While the others have work of their own, it costs nothing to see whether it recovers.
         let is_time =
             self.are_in_step || lost >= COST_OF_REPLACING * length || elapsed >= LAST_CALL * length;
@@ -363,4 +370,41 @@ fn median(values: impl Iterator<Item = f64>) -> Option<f64> {
     let mut values = Vec::from_iter(values);
     let middle = values.len() / 2;
     (!values.is_empty()).then(|| *values.select_nth_unstable_by(middle, f64::total_cmp).1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::Usage;
+
+    /// Whether a node is ever replaced whose cores do 30% of the others' work while they are busy,
+    /// and which makes bricks at this part of the others' rate. Theirs are busy for a fifth of the time.
+    fn is_replaced(are_in_step: bool, progress: f64) -> bool {
+        let (start, victim) = (Instant::now(), NodeId(0));
+        let (mut speeds, mut is_replaced) = (Speeds::new(are_in_step, start), false);
+        for tick in 1..200 {
+            let elapsed = tick * timeouts::STAFFING_PERIOD;
+            for node in (0..12).map(NodeId) {
+                let (busy, rate, progress) =
+                    if node == victim { (elapsed, 3e6, progress) } else { (elapsed / 5, 1e7, 1.0) };
+                let bytes = (rate * busy.as_secs_f64()) as u64;
+                let cores = Usage { bytes, busy, held_up: busy };
+                let load = Load { bricks: 50, cores, ..Load::default() };
+                let bricks_done = (f64::from(tick) / 4.0 * progress) as u64;
+                let report =
+                    Report { bricks_done, headway: bricks_done, load, ..Report::default() };
+                speeds.note(node, &report, start + elapsed);
+            }
+            speeds.judge(start + elapsed);
+            is_replaced |= speeds.should_replace(victim);
+        }
+        assert!(speeds.is_slow(victim));
+        is_replaced
+    }
+
+    #[test]
+    fn slow_cores_are_replaced_only_if_they_fall_further_behind_than_that_would_cost() {
+        assert_eq!([0.9, 0.75, 0.3].map(|it| is_replaced(false, it)), [false, true, true]);
+        assert_eq!([0.9, 0.75, 0.3].map(|it| is_replaced(true, it)), [false, false, true]);
+    }
 }
