@@ -103,10 +103,13 @@ Now the rate counts real bytes, and reading is cheap only once the cores have be
 | cumsum | 2.28 (1.36), 2.32 (1.66) | 2.12 (1.34) | **1.82 (1.01)** |
 | cummax | | 2.38 (1.63) | **1.84 (1.53)** |
 
+With that and [fewer false verdicts](slow-nodes.md#false-verdicts-on-a-busy-machine), in one run each, a cummax with four times the bytes on each of five nodes took **1.66** limits, read 1.54 sources, and had no substitute.
+A mean took 6.37 s, or 1.98 of its own limit, beside a cummax's 6.61 s. Dealing out a mean's stretches like an output's, in the order of the bricks, gained nothing: 6.68 s against 6.54, before the mend.
+
 ## What to do next
 
-First find why healthy nodes got substitutes in the larger array, and why a mean reads 2.2 to 3.1 sources. All of a mean's passes are summaries, which claim every stretch at once and never read early.
-That is the likely cause, and is untested.
+A mean still reads 1.75 sources, where 1.5 would balance disks and links. Its idle disks race the link, and its first three turns go to whichever bricks open first. Reading later stretches instead of racing was tried
+only while the rig's cores were starved, so it has no figure.
 
 1. **Fill the links.** In a cummax on `even` they carry about four fifths of their rate, and light nodes finish a tenth before heavy ones. A reader could serve the taker that is furthest behind first.
 2. **Race the link less on `thin`.** About 30 of a node's 80 MB of takes were also read by its disk, and halos share that link. The number of takes should follow the link's measured rate.

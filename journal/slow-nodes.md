@@ -100,11 +100,41 @@ These are multiples of a healthy cumsum's 7.2 s, on 12 simulated nodes, whose li
 
 That is 20 substitutes: four for the shards that the slow node holds, and two for each member of the stripe that it keeps, which dissolves.
 
+**Letting the slow disk keep its parity** saves sixteen of those, if its node sets aside the shards that it holds. It is at 347f8365, and 58cccaf4 removed it, since it won only in a narrow range.
+
+| The disk's rate | A half | A quarter | A sixth | A tenth |
+|---|---|---|---|---|
+| **The stripe dissolves** | 1.64 | 1.33 | 1.33 | 1.33 |
+| The keeper goes on | 1.64 | 1.74 | 2.50 | |
+| And sets its shards aside | 1.64 | 1.13 | 1.34 | 2.12 |
+
+The disk at half its rate was found slow only after 9.2 s. Why is not known.
+
+## On the rig, with those mends
+
+These are **single runs** of a debug build on `even`, at full size, with a 64th of each cumsum checked. The rig had eight cores, which it shared with compilers. No healthy run had a substitute or a hedge.
+
+| Seconds | Healthy | A disk at a tenth | At a quarter | A stall after 3 s |
+|---|---|---|---|---|
+| cumsum, copies | 11.3 | 14.1 (1.24x) | | 15.4 (1.36x) |
+| mean | 6.4 | 8.4 (1.32x) | | |
+| cumsum, parity | 8.2 | 12.2 (1.49x) | 12.1 (1.48x) | 11.7 (1.43x) |
+| The same, on a striped source | 8.4 | **74.4** | | |
+
+Parity misses its multiples, but is still quicker than copies with the same fault. The simulator had given 1.33 for the last row, and 1.40 for a mean on a striped source.
+The likely cause of the 74 s is that a reader gave a member's holder 3 s for every run before it rebuilt, even if that holder was known to be slow. It now gives it 0.3 s. **That has not been timed.**
+
+## Slow cores that keep up
+
+Among twelve real one-core machines, one had about half the CPU, but read its disk at the full rate. Every job gave it a pace of 0.3, and replaced it. A cumsum with parity took 12.5 s and a smoothing 22 s, against 9.2 and 10.7 on machines with no such verdict.
+The projection divided a sound node's time for a brick by that pace, although sound nodes' cores are partly idle. A node that its cores hold up is now replaced only if its finished bricks also show it to be a fifth late, or half with stripes.
+Only a unit test shows this. Workers still go round such a node, which costs some second reading.
+
 ## What to do next
 
 1. **Read less beside a slow node.** A substitute borrows from a replica's disk, and should share its reading. Why the others also share less is not known. Move a slow node's queued votes a few at a time, too.
 2. **Cancel the loser of a race for a shard.** A worker has no way to stop one task.
 3. **Leave a slow node the shards that it can finish.** That needs the same. Twelve shards over eleven nodes give one of them two, which alone is 1.17 times the healthy time.
-4. **Remember between jobs.** Each job finds the node again, and reads outside jobs avoid it only for 2 s after one. `status` names it only once a large job has committed.
-5. **Time a healthy mean on a quiet machine.** It may count as a small stage in `Speeds::judge`, which looks only at the output's bricks. Use the size of the source there.
+4. **Remember between jobs.** Each job finds the node again, stripes are planned with no regard to it, and reads outside jobs avoid it only for 2 s after one. `status` names it only once a large job has committed.
+5. **Judge a mean's cores.** Their rate counts only work on the output, of which a mean has almost none.
 6. **Measure links.** A slow link still waits for the old rule. A paused node under a forwarder is found only by its silence, and a paused coordinator only by the catalog.

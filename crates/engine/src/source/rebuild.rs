@@ -18,7 +18,10 @@ use halocline_store::{
     Buffer, Contents, Manifest,
     parity::{Member, RowIndex, StoredForm},
 };
-use tokio::{sync::Mutex, time::timeout};
+use tokio::{
+    sync::Mutex,
+    time::{sleep, timeout},
+};
 
 use super::{Run, Source};
 use crate::{
@@ -70,11 +73,21 @@ impl Peers {
         account: &'a Account,
     ) -> Result<C::Reply> {
         let mut sent = self.any(peers.clone(), call, timeouts::SLOW_READ, account).boxed();
-        let silence = |peer| self.silence_unless_known(peer, timeouts::HEDGE_SILENCE);
+        // Rebuilding takes many reads, so even a peer that is known to be slow gets a short start.
+        let trouble = |peer: &Peer| {
+            let peer = peer.clone();
+            async move {
+                tokio::select! {
+                    biased;
+                    () = self.silence_unless_known(&peer, timeouts::HEDGE_SILENCE) => {}
+                    () = self.slowness(peer.id).then(|()| sleep(timeouts::HEDGE_SILENCE)) => {}
+                }
+            }
+        };
         tokio::select! {
             biased;
             sent = &mut sent => if sent.is_ok() { sent } else { otherwise().await },
-            _ = timeout(timeouts::SLOW_READ, join_all(peers.iter().map(silence))) => {
+            _ = timeout(timeouts::SLOW_READ, join_all(peers.iter().map(trouble))) => {
                 Ok(select_ok([sent, otherwise()]).await?.0)
             }
         }
