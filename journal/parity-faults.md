@@ -36,10 +36,11 @@ The others among them count copies, readings or reused bricks, or time a job bes
 | ad73350, with the remedy for joining | 830 | 390 | 1 |
 | a2ef87f, which has reuse | 760 | 340 | 1 |
 | 6a03efc | 700 | 280 | 1 |
+| 724118d, with the review of stripes | 380 | 150 | 1 |
 
-No seed lost data or gave a wrong answer. Two failures are in the table of faults. The other four are open, and in each a job had not ended after ten minutes.
+No seed lost data or gave a wrong answer. Two failures are in the table of faults. The other five are open, and in each a job had not ended after ten minutes.
 
-- In 3000000125 and 3000000655, and seemingly in 3000004230, it was an upload, which has no parity. It kept passing between coordinators, while some replicas lacked a part and could not reach the one that had it.
+- In 3000000125 and 3000000655, and seemingly in 3000004230 and 3000014042 (`--flawed`), it was an upload, which has no parity. It kept passing between coordinators, while some replicas lacked a part and could not reach the one that had it.
 - In 3000011114, with `--flawed`, it was a scan beside an isolated node, while calls between the others kept failing too. The cause was not found.
 
 ## Where parity is still weaker
