@@ -83,7 +83,8 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Halos without a second reading](rims.md) | Stored rims |
 | [Scans without a second reading](loaded-bricks.md) | A brick is loaded once, for its total and its output |
 | [Jobs on one source](convoys.md) | A convoy did not pay, and was removed |
-| [Parity](parity.md), [its rows](parity-rows.md) | Keepers fold the tiles that they compute. It is switched off |
+| [Parity](parity.md), [its rows](parity-rows.md), [its faults](parity-faults.md) | Keepers fold the tiles that they compute |
+| [Who gets parity](parity-choice.md) | A brief test of the disks and links, as a large job starts |
 | [Sick machines](slow-nodes.md) | A node's disk and cores are compared with its peers' |
 | [The queue](queue.md), [relative priority](relative-priority.md) | Jobs wait for room, and go ahead of far larger ones |
 | [Trusted checks](trusted-checks.md) | An option shares recently checked tiles unread |
@@ -91,6 +92,9 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Relays](relays.md) | Calls reach the leader through 24 nodes |
 | [A version's shards](shard-tables.md) | One packed record |
 | [Hosts](hosts.md) | Copies and voters are kept apart by their advertised host |
+| [Several disks](disks.md) | Each shard is on one of a node's disks |
+| [Planned stops and late returns](absences.md) | A reservation with an end, and places given back as a node registers |
+| [Backups of a running cluster](running-backups.md) | One pinned state, whose bricks the nodes copy |
 | [An analyst's steps](analysis.md) | Functions by name, moves of cells, and whole lines |
 | [Transport](transport.md), [local processes](local-processes.md), [files](files.md) | |
 
@@ -100,15 +104,18 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Simulation](simulation.md) | The real catalog and engine, from seeds |
 | [History check](history-check.md) | What clients saw, against each promise |
 | [The data path](data-path-check.md), [the catalog](catalog-check.md), [the analysis steps](analysis-check.md) | A failing rerun, a starved job, and nine wrong answers |
+| [Parity, disks, backups and reservations](parity-check.md) | A late node's unread copies |
 | [Checking whole plans](plan-checks.md) | Random steps, tried on the reference |
 | [Libraries and keys](libraries.md) | The code read against its libraries, and plans at the limits |
 | [Counts](scale-counts.md) | What a job costs as chunks multiply, and the naive designs |
 | [Second tries](second-tries.md) | The catalog keeps an earlier job's placement |
+| [Precedents](precedents.md) | A later job inherits an earlier one's stripes and voters |
 | [Damage and the scrub](damage.md) | Recorded in each file's modification time |
 | [False damage](false-damage.md) | Alarms with nothing behind them |
 | [Tiers of tests](test-tiers.md) | Tests that passed without running, and what the oldest libraries break |
 | [Use as a newcomer](newcomer.md) | The manual, followed from a fresh clone |
 | [Large runs](large-runs.md) | 24 to 1,000 machines |
+| [Separate machines](real-machines.md) | Power cuts, wide repair, and a rehearsal on 100 |
 | [Untuned shapes](wide.md) | Every operation, type and axis |
 | [Runs](runs.md) | The measured runs up to 0.1.0 |
 | [Costs](costs.md) | What the checks of 0.3.0 cost |

@@ -18,7 +18,7 @@ A rerun on an appended source keeps the protection of the version that it replac
 |---|---|
 | A setting | Not built. The default would be wrong on half of all clusters |
 | What earlier jobs saw | Not built. A new cluster has no earlier job, and a job that waits for its disks never shows what its links can do |
-| **A brief test as the last stage starts** | Kept. Three nodes each write a 40th of their share for at most 0.5 s, while they download from another node. The median counts |
+| **A brief test as the last stage starts** | Kept. Up to seven nodes each write a 40th of their share for at most 0.5 s, while they download from another node. The median of those that answer counts |
 
 A busy node answers from its last quiet test. If it has had none, or a test fails, the error is towards copies. A node with several disks times one, and multiplies.
 

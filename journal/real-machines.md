@@ -7,3 +7,54 @@
 3. Is parity truly synced at the commit? Only a real power cut drops what was not.
 
 The smallest clusters that answer them are 12 machines for the third, and 1,000 for the others, after a rehearsal on 100.
+
+The third is answered. The first two have only been rehearsed: the rehearsal found faults that would have decided the run on 1,000, so that run waits for their mends.
+
+## Method
+
+Each node had a one-core VM, whose disk was capped at 20 MiB/s each way, and its link at 40 MB/s. Traffic went through tunnels that use the same core, and the VMs' processors
+differed by up to a factor of two. The source was the `ocean` field with 50 depths, at 250 MiB a node, and `halocline bench` made each run cold.
+
+## Power cuts
+
+On 12 machines (b3b8ae44), a client ran a cumsum with parity about once a second. All twelve lost power, and with it every unsynced write. Two were then destroyed, and ten restarted.
+Eleven jobs had been confirmed, the last about a second before the cut, and a twelfth was committed too. Every cell of all twelve outputs was exact. This was one cut.
+
+## Throughput
+
+| Seconds | cumsum | ffill | cummax | smooth | Substitutes a job |
+|---|---|---|---|---|---|
+| 12 machines, parity forced (b3b8ae44); other chunks, unchecked | 9.15 | 9.62 | | | |
+| 12 others, the automatic rule (a2ef87fa) | 14.0 12.6 12.5 | 14.7 14.5 14.5 | 10.4 10.3 11.2 | 24.0 21.3 22.5 | 11 to 20, in eleven of twelve |
+| 100, with those twelve among them (a2ef87fa) | 18.5 | 21.4 | 12.4 | 22.9 | 11 to 76 |
+
+The first row took 1.47 and 1.28 limits. Throughput a node on 100 was 68%, 68%, 84% and 98% of the second row's, but that row is itself a slow one.
+Between 12% and 23% of each output on 100 was compared with the reference, and 16% to 33% on the second twelve. All was exact.
+
+The rehearsals found three faults that the rig had hidden.
+
+1. **A second reading.** The `wide` preset has two bricks along time. With parity its scans read 1.4 to 1.6 sources, and took 2.0 to 2.2 limits. [Holders now find their totals as they go](parity.md).
+2. **Replacing a node that is only somewhat slow.** One VM needed about twice the CPU time of the others, yet read its disk at the full rate. It was judged slow, and substitutes took all its work.
+   On 100, the median node ended a cumsum after 11 s, and the slowest after 17.5. See [slow nodes](slow-nodes.md).
+3. **The rule for parity gave up.** In two of three jobs on 100, one of its three rate tests gave no answer, so the output got copies. It now makes up to seven, and needs two. That has not been tried on VMs.
+
+## The catalog
+
+All 100 nodes began to read within 0.6 s of each other, and went on for 15 s. There was no error and no election. The leader's process used 20% of its core and had 106 sockets,
+counting its own share of the reading.
+
+The leader and one more machine were destroyed nine seconds into two whole cumsums, one with parity and one with copies. They committed after 24 and 31 s, and 1% of each was compared and was exact.
+
+## Repair
+
+A node's groups are all repaired at once, but it had only twelve, however large the cluster. Two ways to widen that were weighed.
+
+| Option | |
+|---|---|
+| Cut a lost group's shards among many new members | Not built. Each repair would leave many new groups, and so many more sets of three nodes whose loss is fatal |
+| **More rounds of groups, for large arrays on large clusters** | Built. The number stays bounded, and [the manual](../docs/nodes.md#how-wide-a-repair-is) gives the chances |
+
+With three copies and `--brick-bytes 4MiB`, a killed node's 428 MB were repaired in 1.5 s on 100 machines, in 24 groups. Another kill there was over 15.7 s after the node fell silent,
+and one on 12 machines after 17.8 s, for 403 MB. Both include the same wait for `--dead-after`, so repair on 12 took about 3.5 s. These are single runs.
+
+That is **2.3 times as fast, against a target of five.** It is the ratio of the writers, 24 to 11. Five times would take 55 groups for each node, and 2.3 times as many fatal sets again.
