@@ -51,7 +51,8 @@ def refusal(site: Site, *arguments: object) -> str:
 
 def record(site: Site, name: str) -> list[Any]:
     """All that a user can learn of a name's versions, apart from the room that they take."""
-    listed = [it | {"stored_bytes": 0, "rim_bytes": 0} for it in ask(site, "versions", name)]
+    room = dict.fromkeys(["stored_bytes", "rim_bytes", "disk_bytes", "protection"])
+    listed = [it | room for it in ask(site, "versions", name)]
     arrays = site.client.versions(name)
     labels = [repr((it.attrs, it.to_xarray().coords.to_dataset().to_dict())) for it in arrays]
     return [listed, labels, [hash(array.read().tobytes()) for array in arrays]]
@@ -210,6 +211,7 @@ def test_parity_is_backed_up_with_two_holders_down_and_restored_on_one_node(tmp_
         new.cluster.run("restore-backup", url, "--only", "heat")
         assert [array.name for array in new.client.list()] == ["heat"]
         assert record(new, "heat") == before
+        assert new.client["heat"].protection == "copies"
 
 
 def test_both_go_on_through_a_purge_and_the_loss_of_two_nodes(minio: str, tmp_path: Path) -> None:

@@ -115,9 +115,9 @@ pub async fn audit(client: &Client<'_>) {
         for machine in &client.cluster.machines {
             let files = machine.files();
             let stays = |path: &str| {
-                ["disks", ".disks", "probe"].contains(&path)
-                    || path.starts_with("epoch-")
-                    || path.starts_with("catalog/")
+                let is_marker =
+                    ["disks", ".disks", "probe"].contains(&path) || path.starts_with("epoch-");
+                path.starts_with("catalog/") || (is_marker && machine.drives().len() > 1)
             };
             let left = files.iter().find(|(path, _)| !stays(path));
             ensure!(left.is_none(), Unavailable, "{} still has {left:?}", machine.addr());

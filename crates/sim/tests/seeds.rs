@@ -39,7 +39,15 @@ fn the_first_seeds_keep_them_in_analyses_while_a_node_miscalculates() {
 
 #[test]
 fn the_first_seeds_with_several_disks_keep_them() {
-    let kinds = [0, SHARING_SEEDS, STRIPE_SEEDS];
+    for seed in DISK_SEEDS.take(12) {
+        println!("seed {seed}");
+        assert!(run(seed).commits > 0);
+    }
+}
+
+#[test]
+fn the_first_seeds_with_several_disks_keep_them_with_shared_reading_and_parity() {
+    let kinds = [SHARING_SEEDS, STRIPE_SEEDS];
     for seed in DISK_SEEDS.take(4).flat_map(|seed| kinds.map(|kind| kind + seed)) {
         println!("seed {seed}");
         assert!(run(seed).commits > 0);
