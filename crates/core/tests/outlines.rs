@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use halocline_core::{
     Action, Compensation, DType, Edge, Fold, Function, LayerAction, LineKind, Missing, Operator,
-    Region, ScanKind, StencilKind,
+    ReduceKind, Region, ScanKind, Statistic, StencilKind,
 };
 use serde::de::DeserializeOwned;
 
@@ -47,6 +47,8 @@ fn every_operator_has_a_frozen_key() {
     assert_frozen::<LayerAction>();
     assert_frozen::<LineKind>();
     assert_frozen::<Fold>();
+    assert_frozen::<ReduceKind>();
+    assert_frozen::<Statistic>();
     assert_frozen::<Missing>();
     assert_frozen::<Edge>();
     assert_frozen::<Compensation>();
