@@ -89,6 +89,7 @@ impl Engine {
                 Ok(room.attach_for(tiles.await?, timeouts::REPLY_SENDING))
             }
             Message::GetRelayed(call) => reply(call, |call| self.worker.serve_relayed(call)).await,
+            Message::GetPooled(call) => reply(call, |call| self.worker.serve_pooled(call)).await,
             Message::GetSample(call) => reply(call, |call| self.reader.serve_sample(call)).await,
             Message::GetContents(call) => match self
                 .ingest

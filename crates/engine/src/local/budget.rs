@@ -185,6 +185,11 @@ impl Memory {
         self.bytes.saturating_sub(reserved + self.memo_bytes)
     }
 
+    /// Room in the [windows](Self::windows), if there is any now.
+    pub fn spare_room(&self, bytes: u64) -> Option<Reservation> {
+        self.windows.try_reserve(bytes).filter(|_| self.unreserved() > 0)
+    }
+
     /// The most that large jobs may hold for reading and writing bricks.
     pub fn large_bytes(&self) -> u64 {
         self.buffers.large.bytes()

@@ -49,7 +49,7 @@ impl Peers {
     }
 
     /// Sleeps for this long, and for longer while everything is late.
-    async fn wait(&self, plain: Duration) {
+    pub async fn wait(&self, plain: Duration) {
         let start = Instant::now();
         sleep(plain).await;
         while start.elapsed() < self.scale(plain) {

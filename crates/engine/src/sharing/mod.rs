@@ -21,10 +21,12 @@ mod voters;
 
 use std::sync::Arc;
 
-use halocline_core::StageId;
+use bytes::Bytes;
+use halocline_core::{Result, StageId};
 
 use self::{claims::Claims, shelf::Shelf};
 pub use self::{scheduler::Scheduler, voters::Voters};
+use crate::{crosscheck::vote::QUORUM, local::Memory, wire::StretchName};
 
 /// The part of a node's memory that its shelf may take for each run, of up to so many.
 const SHELF_DIVISOR: u64 = 8;
@@ -55,8 +57,31 @@ impl SharedReading {
 
     /// Fits the shelf into the memory that is `unreserved`, but leaves it half of one run's room.
     fn trim_shelf(&self, unreserved: u64) {
-        let runs = Arc::strong_count(&self.runs) as u64 - 1;
+        let runs = (Arc::strong_count(&self.runs) as u64 - 1).max(1);
         self.shelf.shrink_to(unreserved.min(runs * self.bytes_a_run).max(self.bytes_a_run / 2));
+    }
+
+    /// Gives one of a stretch's voters its tiles, which take about so many bytes. Only the first to
+    /// ask runs its `getting`, unless the shelf has dropped them since. None if that fails.
+    pub async fn get_once(
+        &self,
+        name: StretchName,
+        bytes: u64,
+        memory: &Memory,
+        getting: impl Future<Output = Result<Vec<Bytes>>> + Send + 'static,
+    ) -> Option<Vec<Bytes>> {
+        let (mut tiles, promise) = self.shelf.join(name, bytes, QUORUM);
+        if let Some(promise) = promise {
+            self.trim_shelf(memory.unreserved());
+            tokio::spawn(async move {
+                tokio::select! {
+                    biased;
+                    () = promise.closed() => {}
+                    tiles = getting => drop(promise.send_replace(tiles.ok())),
+                }
+            });
+        }
+        tiles.wait_for(Option::is_some).await.ok()?.clone()
     }
 
     /// Drops all that was kept for a stage.

@@ -12,14 +12,21 @@ use crate::wire::StretchName;
 const ENTRY_BYTES: u64 = 1024;
 
 pub type Promise = watch::Sender<Option<Vec<Bytes>>>;
+/// Tiles that are None until they have been read.
+type Promised = watch::Receiver<Option<Vec<Bytes>>>;
 
 /// Nothing waits for room on it. When it is full, the oldest stretch goes.
 pub struct Shelf(Mutex<Recent<StretchName, Shelved>>);
 
 struct Shelved {
-    /// None until they have been read.
-    tiles: watch::Receiver<Option<Vec<Bytes>>>,
+    tiles: Promised,
     takers_left: usize,
+}
+
+impl Shelved {
+    fn is_live(&self) -> bool {
+        self.tiles.has_changed().is_ok() || self.tiles.borrow().is_some()
+    }
 }
 
 impl Shelf {
@@ -36,9 +43,31 @@ impl Shelf {
 
     /// Whether a stretch is there, or may still come.
     pub(super) fn has(&self, name: StretchName) -> bool {
-        let is_live =
-            |it: &mut Shelved| it.tiles.has_changed().is_ok() || it.tiles.borrow().is_some();
-        self.0.lock().get(&name).is_some_and(is_live)
+        self.0.lock().get(&name).is_some_and(|it| it.is_live())
+    }
+
+    /// Counts a taker of a stretch that need not have been read yet. If it is the first of so many, it
+    /// also gets the promise to keep.
+    pub(super) fn join(
+        &self,
+        name: StretchName,
+        bytes: u64,
+        takers: usize,
+    ) -> (Promised, Option<Promise>) {
+        let (mut shelf, mut promise) = (self.0.lock(), None);
+        let known = shelf.get(&name).filter(|it| it.is_live()).map(|it| {
+            it.takers_left -= 1;
+            (it.tiles.clone(), it.takers_left)
+        });
+        let (tiles, takers_left) = known.unwrap_or_else(|| {
+            let (tiles, takers_left) = (promise.insert(Promise::default()).subscribe(), takers - 1);
+            shelf.insert(name, Shelved { tiles: tiles.clone(), takers_left }, bytes + ENTRY_BYTES);
+            (tiles, takers_left)
+        });
+        if takers_left == 0 {
+            shelf.remove(&name);
+        }
+        (tiles, promise)
     }
 
     pub(super) fn shrink_to(&self, bytes: u64) {

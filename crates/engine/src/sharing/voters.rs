@@ -57,8 +57,7 @@ impl Voters {
     ) -> (BoxStream<'static, Vec<(u64, Bytes)>>, u64) {
         let numbers = Vec::from_iter(positions.map(|it| brick.contents().number(&it) as u64));
         let need = |(numbers, turn): (&[u64], usize)| {
-            let tiles = Digest::of_value(&(hash, numbers));
-            let name = StretchName { stage: self.scheduler.stage, tiles };
+            let name = StretchName::new(self.scheduler.stage, hash, numbers);
             Need::new(self.clone(), name, turn, numbers.into(), brick.stretch(numbers))
         };
         let turns = hash.number() as usize % self.nodes.len()..;

@@ -8,10 +8,12 @@
 //! waits for no other node. So a taker may hold any turn and any other memory while it waits.
 
 mod open;
+mod pool;
 mod rebuild;
 mod relay;
 mod run;
 pub mod serve;
+mod stretches;
 
 use std::{pin::pin, sync::Arc};
 
@@ -23,6 +25,7 @@ use tokio::time::timeout;
 use self::rebuild::Rebuilder;
 pub use self::{
     open::{LoadedBrick, OpenBrick},
+    pool::Pool,
     rebuild::Places,
     relay::{Feed, Holder, Lane, Pace, Relay, Turns},
     run::{Run, run_length},
@@ -47,6 +50,8 @@ pub struct Source {
     bricks_in_turn: u64,
     /// Those with whom it may share the reading of its own copy.
     voters: Option<Arc<Voters>>,
+    /// Where the voters get what they cannot share in that way.
+    pool: Option<Arc<Pool>>,
     /// None unless it may be a member of a stripe.
     rebuilder: Option<Arc<Rebuilder>>,
     account: Account,
@@ -57,8 +62,18 @@ impl Source {
     pub fn new(local: &LocalNode, shard: ShardId, nodes: &[Peer], account: &Account) -> Self {
         let peers = nodes.iter().filter(|&node| node != local.me()).cloned().collect();
         let (local, account) = (local.clone(), account.clone());
-        let (voters, rebuilder) = (None, None);
-        Self { local, shard, peers, is_held: false, bricks_in_turn: 0, voters, rebuilder, account }
+        let (voters, pool, rebuilder) = (None, None, None);
+        Self {
+            local,
+            shard,
+            peers,
+            is_held: false,
+            bricks_in_turn: 0,
+            voters,
+            pool,
+            rebuilder,
+            account,
+        }
     }
 
     /// A member of a stripe, all of whose bytes are to come from the other places.
@@ -89,6 +104,16 @@ impl Source {
     /// Says which nodes are about to read the same tiles as this one.
     pub fn shared_with(self, voters: Option<Arc<Voters>>) -> Self {
         Self { voters, ..self }
+    }
+
+    /// Says where its passes get the tiles that this node lacks, or alone has.
+    pub fn pooled(self, pool: Option<Arc<Pool>>) -> Self {
+        Self { pool, ..self }
+    }
+
+    /// All the nodes that may have it.
+    fn holders(&self) -> Vec<Peer> {
+        self.peers.iter().chain(self.is_held.then(|| self.local.me())).cloned().collect()
     }
 
     /// The same source, starting at the peer that this number picks.

@@ -56,6 +56,8 @@ pub struct OpenBrick {
     is_loaded: bool,
     /// Where all its tiles come from, if it is the source of a striped shard.
     relay: Option<Arc<Relay>>,
+    /// Whether they all come from the run's pool instead.
+    is_pooled: bool,
 }
 
 /// The tile of a read that was `Pending`.
@@ -96,6 +98,7 @@ impl OpenBrick {
             whole_tile,
             is_loaded: false,
             relay: None,
+            is_pooled: false,
         }
     }
 
@@ -177,7 +180,7 @@ impl OpenBrick {
 
     /// Whether its tiles arrive without any copy on this node having been checked.
     fn bypasses_own(&self) -> bool {
-        self.is_loaded || self.relay.is_some()
+        self.is_loaded || self.relay.is_some() || self.is_pooled
     }
 
     fn fetch_alone(&mut self, number: u64) {
@@ -209,8 +212,8 @@ impl TileSource for OpenBrick {
         if self.is_loaded {
             return;
         }
-        if let Some(relay) = self.relay.clone() {
-            self.arriving = self.stream_from(relay, positions);
+        if self.relay.is_some() || self.join_pool() {
+            self.arriving = self.stream_stretches(positions);
             return;
         }
         if let (Some(own), Some(voters)) = (&self.own, self.source.voters.clone()) {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use halocline_catalog::Version;
 use halocline_core::{
-    BrickId, DType, Digest, NodeId, Region, Result, Rim, StageId, TILE_CELLS, ensure,
+    BrickId, DType, Digest, NodeId, Peer, Region, Result, Rim, StageId, TILE_CELLS, Tiling, ensure,
 };
 use halocline_kernels::tile;
 use halocline_store::{Buffer, Contents, Entry, Manifest};
@@ -22,6 +22,20 @@ pub struct StretchName {
     pub stage: StageId,
     /// The hash of its brick's hash and its tiles' numbers.
     pub tiles: Digest,
+}
+
+impl StretchName {
+    pub fn new(stage: StageId, brick: Digest, tiles: &[u64]) -> Self {
+        Self { stage, tiles: Digest::of_value(&(brick, tiles)) }
+    }
+}
+
+/// What a node that lacks a striped brick must know to fetch or rebuild its tiles.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Errand {
+    pub holders: Vec<Peer>,
+    pub dtype: DType,
+    pub tiling: Tiling,
 }
 
 /// What a brick's replicas are to do about its rim as they write it. Each stores its hashes.

@@ -162,6 +162,10 @@ calls! {
 
     /// Has a striped shard's holder give one of its voters a stretch of its source.
     Bulk GetRelayed { run: RunId, stretch: Relayed, taker: NodeId } -> Vec<Bytes>;
+
+    /// Has a stretch's supplier read it, or do the `errand` for it, unless it is still in its memory.
+    Bulk GetPooled { run: RunId, stretch: Relayed, errand: Option<Errand> } -> Vec<Bytes>, CopyBytesSent;
+
     /// Asks for a brick's cells at every combination of `picks`.
     Bulk GetSample { user: u64, shard: ShardId, manifest: Digest, brick: BrickId, picks: Vec<Vec<u64>> } -> EncodedCells;
 

@@ -51,7 +51,7 @@ use crate::{
     replicator::Replicator,
     wire::{
         Assignment, EncodedCells, GetContents, GetHalo, GetImported, GetManifest, GetOpinion,
-        GetPartial, GetRelayed, HaloReply, Opinion, PackedPartial, Release, Report,
+        GetPartial, GetPooled, GetRelayed, HaloReply, Opinion, PackedPartial, Release, Report,
     },
 };
 
@@ -138,6 +138,13 @@ impl Worker {
         match self.runs.wait_for(call.run).await?.feed(call.stretch.shard.index) {
             Some(feed) => feed.take(call.stretch, call.taker).await,
             _ => Err(error!(Unavailable, "this node does not hold that shard")),
+        }
+    }
+
+    pub(crate) async fn serve_pooled(&self, call: GetPooled) -> Result<Vec<Bytes>> {
+        match self.runs.wait_for(call.run).await?.pool() {
+            Some(pool) => pool.supply(call).await,
+            None => Err(error!(Unavailable, "this node shares no reading in that job")),
         }
     }
 

@@ -28,7 +28,7 @@ use super::{
 };
 use crate::{
     Phase,
-    source::Feed,
+    source::{Feed, Pool},
     timeouts,
     wire::{
         Folded, Loan, Outline, Outlook, Report, RunId, Sealed, Setup, ShardTask, Spec, StripePlan,
@@ -167,6 +167,10 @@ impl Run {
 
     pub fn feed(&self, shard: u32) -> Option<&Feed> {
         self.context.stripes.relay(shard)?.feed()
+    }
+
+    pub fn pool(&self) -> Option<&Arc<Pool>> {
+        self.context.sources.pool.as_ref()
     }
 
     /// The manifest of a shard that this node feeds to keepers, if it has been read.

@@ -27,7 +27,7 @@ pub struct Demand {
     /// The cells of all its operators, for one vote.
     computed: u64,
     is_flat: bool,
-    is_narrow: bool,
+    reads_twice: bool,
 }
 
 impl Demand {
@@ -50,7 +50,7 @@ impl Demand {
             output: each(output * stored / f64::max(plain, 1.0)),
             computed: each(computed),
             is_flat: is_flat(formula),
-            is_narrow: is_narrow(formula, &spec.layout),
+            reads_twice: reads_twice(formula, &spec.layout),
         }
     }
 
@@ -62,8 +62,8 @@ impl Demand {
             Some("the output is small")
         } else if self.is_flat || self.output < self.source / 3 {
             Some("the output is expected to be far smaller than its source")
-        } else if self.is_narrow {
-            Some("the array is so long and narrow that a scan with parity would read it twice")
+        } else if self.reads_twice {
+            Some("this scan would read its source twice with parity")
         } else {
             None
         }
@@ -98,15 +98,16 @@ fn is_flat(formula: &Formula) -> bool {
     varies.last() == Some(&false)
 }
 
-/// Whether a scan along time crosses bricks, in fewer columns than there are shards. Holders would
-/// then read each brick again for its total, where the voters of copies share one reading.
-fn is_narrow(formula: &Formula, layout: &Layout) -> bool {
+/// Whether a scan crosses bricks, other than along time in as many columns as there are shards. Holders
+/// would then read each brick again for its total, where the voters of copies share one reading.
+fn reads_twice(formula: &Formula, layout: &Layout) -> bool {
     let (time, cells) = (layout.time_axis, &formula.root().wanted);
-    let mut operators = formula.operators.iter();
     let positions = layout.positions(cells);
-    operators.any(|it| matches!(it.action, Action::Scan(scan) if scan.axis == time))
-        && positions.len(time) > 1
-        && positions.with(time, 0..1).cells() < layout.shards(cells).len() as u64
+    let is_narrow = positions.with(time, 0..1).cells() < layout.shards(cells).len() as u64;
+    formula.operators.iter().any(|it| match it.action {
+        Action::Scan(scan) => positions.len(scan.axis) > 1 && (scan.axis != time || is_narrow),
+        _ => false,
+    })
 }
 
 #[cfg(test)]
@@ -115,7 +116,7 @@ mod tests {
 
     const GB: u64 = 1_000_000_000;
     const SCAN: Demand =
-        Demand { source: GB, output: GB, computed: 5 * GB, is_flat: false, is_narrow: false };
+        Demand { source: GB, output: GB, computed: 5 * GB, is_flat: false, reads_twice: false };
 
     fn gets_parity(demand: Demand, disk_mb: u64, link_mb: u64, cores: u64) -> bool {
         let rates = Rates { disk: disk_mb * 1_000_000, link: link_mb * 1_000_000, cores };
@@ -135,7 +136,7 @@ mod tests {
         for demand in [
             Demand { output: GB / 4, ..SCAN },
             Demand { is_flat: true, ..SCAN },
-            Demand { is_narrow: true, ..SCAN },
+            Demand { reads_twice: true, ..SCAN },
             Demand { source: 1 << 20, output: 1 << 20, computed: 0, ..SCAN },
         ] {
             assert!(!gets_parity(demand, 40, 4000, 2));

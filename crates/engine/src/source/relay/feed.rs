@@ -16,16 +16,13 @@ use futures::{
 };
 use halocline_core::{NodeId, Result, ShardId};
 use halocline_platform::Account;
-use halocline_store::{Brick, Contents, Entry, Reach, Stretch};
-use parking_lot::Mutex;
-use tokio::{
-    sync::{OnceCell, watch},
-    time::timeout,
-};
+use halocline_store::{Contents, Entry, Reach, Stretch};
+use tokio::{sync::watch, time::timeout};
 
 use super::{PATIENCE, Pace, STRETCHES_AHEAD, spawn};
 use crate::{
     local::{LocalNode, Reservation},
+    source::stretches::Stretches,
     wire::Relayed,
 };
 
@@ -36,16 +33,13 @@ const OPEN_BRICKS: usize = 4;
 
 pub struct Feed {
     local: LocalNode,
-    account: Account,
     voters: BTreeSet<NodeId>,
     lanes: usize,
     pace: Arc<Pace>,
-    /// The latest bricks, oldest first. Opening one waits for the disk's whole queue.
-    bricks: Mutex<VecDeque<((ShardId, Entry), Opening)>>,
+    stretches: Stretches,
     state: watch::Sender<State>,
 }
 
-type Opening = Arc<OnceCell<Mutex<Brick>>>;
 type Reading = Shared<RemoteHandle<Result<Vec<Bytes>>>>;
 
 #[derive(Default)]
@@ -75,18 +69,17 @@ impl Feed {
     ) -> Self {
         Self {
             local: local.clone(),
-            account: account.clone(),
             voters: keepers.iter().copied().chain([local.me().id]).collect(),
             lanes,
             pace: pace.into(),
-            bricks: Mutex::default(),
+            stretches: Stretches::new(local, OPEN_BRICKS * lanes, account),
             state: watch::Sender::default(),
         }
     }
 
     /// Gives a voter a stretch.
     pub async fn take(&self, name: Relayed, taker: NodeId) -> Result<Vec<Bytes>> {
-        let stretch = Arc::new(self.locate(&name).await?);
+        let stretch = Arc::new(self.stretches.locate(&name).await?);
         let (mut changes, mut has_waited) = (self.state.subscribe(), false);
         loop {
             let mut reading = None;
@@ -104,29 +97,7 @@ impl Feed {
 
     /// A brick's index, if the brick is open.
     pub fn contents(&self, brick: (ShardId, Entry)) -> Option<Contents> {
-        let bricks = self.bricks.lock();
-        let (_, opening) = bricks.iter().find(|(open, _)| *open == brick)?;
-        Some(opening.get()?.lock().contents().clone())
-    }
-
-    async fn locate(&self, &Relayed { shard, entry, ref tiles }: &Relayed) -> Result<Stretch> {
-        let (opening, account) = (self.opening((shard, entry)), self.account.clone());
-        let open =
-            || self.local.store.blocking(move |it| Ok(it.brick(shard, entry, &account)?.into()));
-        Ok(opening.get_or_try_init(open).await?.lock().stretch(tiles))
-    }
-
-    fn opening(&self, brick: (ShardId, Entry)) -> Opening {
-        let mut bricks = self.bricks.lock();
-        if let Some((_, opening)) = bricks.iter().find(|(open, _)| *open == brick) {
-            return opening.clone();
-        }
-        let opening = Opening::default();
-        bricks.push_back((brick, opening.clone()));
-        if bricks.len() > OPEN_BRICKS * self.lanes {
-            bricks.pop_front();
-        }
-        opening
+        self.stretches.contents(brick)
     }
 
     /// Starts to read a stretch, unless its taker is too far ahead.
@@ -140,14 +111,16 @@ impl Feed {
         if state.laggards.contains(&taker) {
             return Some(self.read(stretch.clone()));
         }
-        let (memory, bytes) = (&self.local.memory, stretch.memory_bytes());
-        let _memory = memory.windows.try_reserve(bytes).filter(|_| memory.unreserved() > 0);
+        let _memory = self.local.memory.spare_room(stretch.memory_bytes());
         let window = if _memory.is_some() { WINDOW } else { STRETCHES_AHEAD };
         if state.kept.len() >= window * self.lanes {
             if has_waited {
                 state.laggards.extend(state.kept[0].left.iter().filter(|&&voter| voter != taker));
             }
-            state.laggards.extend(self.voters.iter().filter(|&&it| self.local.peers.is_slow(it)));
+            let is_unwell = |&&voter: &&NodeId| {
+                self.local.peers.is_slow(voter) || self.local.catalog.doubts(voter)
+            };
+            state.laggards.extend(self.voters.iter().filter(is_unwell));
             let unwanted = state.kept.iter().position(|it| it.left.is_subset(&state.laggards));
             state.kept.remove(unwanted.or(has_waited.then_some(0))?);
         }

@@ -80,8 +80,8 @@ impl Context {
         let account = resources.output_account();
         Self {
             stripes: Stripes::new(&local, id, &spec.stripes, &placement, account),
+            sources: Sources::new(&local, id, &plan, placement.nodes(), spec, account),
             routes: Routes::new(local.clone(), plan.layout().clone(), placement),
-            sources: Sources::new(&local, &plan, nodes, spec, account),
             scheduler: Scheduler::new(&local, id.stage),
             restorer: Restorer::new(&local, account, spec.reuse),
             has_resumed: false.into(),

@@ -15,8 +15,8 @@ use tokio::sync::OnceCell;
 use crate::{
     local::LocalNode,
     sharing::Voters,
-    source::{LoadedBrick, OpenBrick, Source},
-    wire::{Loan, SourceShard, Spec},
+    source::{LoadedBrick, OpenBrick, Pool, Source},
+    wire::{Loan, RunId, SourceShard, Spec},
     worker::plan::StagePlan,
 };
 
@@ -69,18 +69,23 @@ pub struct Sources {
     loaded: Mutex<BTreeMap<(Stored, BrickId), Weak<LoadedBrick>>>,
     /// About how many bricks each node reads. The store uses it to decide what is worth caching.
     bricks_a_node: u64,
+    /// None unless the stage reads or makes stripes, and may share its reading.
+    pub pool: Option<Arc<Pool>>,
 }
 
 impl Sources {
-    /// The sources of a stage that runs on this many `nodes`.
+    /// The sources of a stage that runs on these `nodes`.
     pub fn new(
         local: &LocalNode,
+        run: RunId,
         plan: &StagePlan,
-        nodes: usize,
+        nodes: &[Peer],
         spec: &Spec,
         account: &Account,
     ) -> Self {
         let bricks = plan.layout().positions(&plan.stage().extent()).cells();
+        let has_stripes = !(spec.striped.is_empty() && spec.stripes.is_empty());
+        let is_pooled = has_stripes && local.settings.sharing.covers(account.priority());
         Self {
             local: local.clone(),
             layout: plan.layout().clone(),
@@ -89,7 +94,8 @@ impl Sources {
             account: account.clone(),
             manifests: Mutex::default(),
             loaded: Mutex::default(),
-            bricks_a_node: bricks * u64::from(local.catalog.copies()) / nodes.max(1) as u64,
+            bricks_a_node: bricks * u64::from(local.catalog.copies()) / nodes.len().max(1) as u64,
+            pool: is_pooled.then(|| Pool::new(local, run, nodes, account).into()),
         }
     }
 
@@ -161,6 +167,7 @@ impl Sources {
         let source = Source::new(&self.local, manifest.shard, &lenders, account);
         source
             .held(lenders.is_empty())
+            .pooled(self.pool.clone())
             .among(self.bricks_a_node)
             .striped(self.is_striped(manifest.shard.stage))
     }

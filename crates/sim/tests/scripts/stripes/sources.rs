@@ -1,0 +1,95 @@
+//! Large jobs that read a striped output, of which only one voter in three has a copy.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use fastrand::Rng;
+use halocline_catalog::Version;
+use halocline_engine::{Sharing, Striping};
+use halocline_reference::Array;
+use halocline_sim::{Client, Cluster, Setup};
+use serde_json::{Value, json};
+
+use super::{boot_all, striped};
+use crate::{SECOND, committed, cumsum, derive, on_reached, play, voters};
+
+const DISK_TIME: Duration = Duration::from_millis(50);
+
+fn cluster(sharing: Sharing) -> Cluster {
+    let mut setup =
+        Setup { nodes: 12, disk_time: DISK_TIME, dead_after: 600 * SECOND, ..Setup::new(0) };
+    let settings = &mut setup.settings;
+    (settings.brick_bytes, settings.compress, settings.lines) = (Some(8192), false, 12);
+    (settings.striping, settings.sharing) = (Striping::Always, sharing);
+    Cluster::new(setup)
+}
+
+/// A striped array, and a holder of some of it that does not keep the catalog.
+async fn striped_source(client: &Client<'_>) -> (Version, usize) {
+    let (mut rng, shape) = (Rng::with_seed(3), [32, 12288]);
+    let cells = (0..shape[0] * shape[1]).flat_map(|_| rng.f64().to_le_bytes()).collect();
+    let array = Array::from_bytes(&["time", "y"], "float64", &shape, &[32, 32], cells).unwrap();
+    let (uploaded, _) = committed(client, client.upload("a", array).await).await;
+    let (source, _, nodes) = striped(client, &uploaded).await;
+    let voters = voters(client.cluster).await;
+    (source, nodes.into_iter().find(|node| !voters.contains(node)).unwrap())
+}
+
+fn mean() -> Value {
+    json!([{"op": "mean", "dims": ["time"]}])
+}
+
+/// Runs a job, and gives one of its counts in sizes of its source.
+async fn count(client: &Client<'_>, source: &Version, steps: &Value, name: &str) -> f64 {
+    let (_, job) = derive(client, source, steps).await;
+    job.stats.counts[name] as f64 / source.schema.bytes() as f64
+}
+
+#[test]
+fn a_mean_reads_it_once() {
+    play(&cluster(Sharing::Always), async |client, _| {
+        let (source, _) = striped_source(client).await;
+        let steps = json!([{"op": "mean", "dims": ["y"]}]);
+        let read = count(client, &source, &steps, "bytes_read").await;
+        assert!((0.9..1.1).contains(&read), "{read}");
+    });
+}
+
+/// One rebuilding of a node's share sends three quarters of a source. The rest goes to voters and substitutes.
+#[test]
+fn a_stalled_holders_shards_are_rebuilt_once_for_all_their_voters() {
+    for (sharing, expected) in [(Sharing::Always, 0.7..1.7), (Sharing::Never, 2.2..4.0)] {
+        let cluster = cluster(sharing);
+        play(&cluster, async |client, _| {
+            let (source, holder) = striped_source(client).await;
+            cluster.machines[holder].set_stalled(true);
+            let sent = count(client, &source, &cumsum(), "copy_bytes_sent").await;
+            cluster.machines[holder].set_stalled(false);
+            assert!(expected.contains(&sent), "{sent}");
+        });
+    }
+}
+
+#[test]
+fn a_holder_or_a_proxy_may_lose_power_while_it_supplies() {
+    for fatal in [[1, 200], [400, 700]] {
+        let cluster = cluster(Sharing::Always);
+        play(&cluster, async |client, _| {
+            let (source, _) = striped_source(client).await;
+            let count = Arc::new(AtomicUsize::new(0));
+            on_reached(&cluster, move |machine, step| {
+                if step == "stretch.pooled" && fatal.contains(&count.fetch_add(1, Relaxed)) {
+                    machine.power_cut();
+                }
+            });
+            derive(client, &source, &mean()).await;
+            assert_eq!(cluster.machines.iter().filter(|it| it.is_down()).count(), 2);
+            boot_all(&cluster);
+        });
+    }
+}
