@@ -82,18 +82,18 @@ const TABLE: &[Named] = table! {
     remainder(x, y): Kept(remainder), 20, 1 => divide(x, y).1;
     fmod(x, y): Kept(|x, y| x.checked_rem(y).unwrap_or(0)), 20, 1 => libm::fmod(x, y);
 
-    rho(s, t, p): Wide, 15, 1 => known(volume::rho(s, t, p));
-    specvol(s, t, p): Wide, 15, 1 => known(volume::specvol(s, t, p));
-    specvol_anom_standard(s, t, p): Wide, 20, 1 => known(volume::specvol_anom_standard(s, t, p));
-    alpha(s, t, p): Wide, 25, 1 => known(volume::alpha(s, t, p));
-    beta(s, t, p): Wide, 25, 1 => known(volume::beta(s, t, p));
-    sound_speed(s, t, p): Wide, 25, 1 => known(volume::sound_speed(s, t, p));
-    sigma0(s, t): Wide, 8, 1 => known(volume::sigma0(s, t));
-    sigma1(s, t): Wide, 15, 1 => known(volume::sigma1(s, t));
-    sigma2(s, t): Wide, 15, 1 => known(volume::sigma2(s, t));
-    sigma3(s, t): Wide, 15, 1 => known(volume::sigma3(s, t));
-    sigma4(s, t): Wide, 15, 1 => known(volume::sigma4(s, t));
-    ct_from_pt(s, t): Wide, 8, 1 => known(conversions::ct_from_pt(s, t));
+    rho(s, t, p): Wide, 15, 1 => known([s, t, p], || volume::rho(s, t, p));
+    specvol(s, t, p): Wide, 15, 1 => known([s, t, p], || volume::specvol(s, t, p));
+    specvol_anom_standard(s, t, p): Wide, 20, 1 => known([s, t, p], || volume::specvol_anom_standard(s, t, p));
+    alpha(s, t, p): Wide, 25, 1 => known([s, t, p], || volume::alpha(s, t, p));
+    beta(s, t, p): Wide, 25, 1 => known([s, t, p], || volume::beta(s, t, p));
+    sound_speed(s, t, p): Wide, 25, 1 => known([s, t, p], || volume::sound_speed(s, t, p));
+    sigma0(s, t): Wide, 8, 1 => known([s, t], || volume::sigma0(s, t));
+    sigma1(s, t): Wide, 15, 1 => known([s, t], || volume::sigma1(s, t));
+    sigma2(s, t): Wide, 15, 1 => known([s, t], || volume::sigma2(s, t));
+    sigma3(s, t): Wide, 15, 1 => known([s, t], || volume::sigma3(s, t));
+    sigma4(s, t): Wide, 15, 1 => known([s, t], || volume::sigma4(s, t));
+    ct_from_pt(s, t): Wide, 8, 1 => known([s, t], || conversions::ct_from_pt(s, t));
     sr_from_sp(s): Wide, 1, 1 => conversions::sr_from_sp(s);
     sp_from_sr(s): Wide, 1, 1 => conversions::sp_from_sr(s);
 };
@@ -141,9 +141,10 @@ fn each<const N: usize>(block: Block, function: impl Fn([f64; N]) -> f64) {
     }
 }
 
-/// `gsw` refuses a negative salinity.
-fn known(result: gsw::Result<f64>) -> f64 {
-    result.unwrap_or(f64::NAN)
+/// Land is not worth a long polynomial, and `gsw` refuses a negative salinity.
+#[inline(always)]
+fn known<const N: usize>(arguments: [f64; N], result: impl Fn() -> gsw::Result<f64>) -> f64 {
+    if arguments.iter().any(|it| it.is_nan()) { f64::NAN } else { result().unwrap_or(f64::NAN) }
 }
 
 fn remainder(x: i128, y: i128) -> i128 {
