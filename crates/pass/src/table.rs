@@ -5,7 +5,7 @@ use std::{
     task::{Context, Poll, ready},
 };
 
-use halocline_core::{BrickId, DType, Gather, Layout, Region, Result, Tiling, copy_cells};
+use halocline_core::{BrickId, DType, Gather, Index, Layout, Region, Result, Tiling, copy_cells};
 
 use crate::{Buffer, TileSource};
 
@@ -27,7 +27,7 @@ pub struct Table {
 
 enum Cells {
     Constant(Region, Buffer),
-    Stored { layout: Layout, parts: BTreeMap<BrickId, TablePart>, cache: Cache },
+    Stored { layout: Layout, parts: BTreeMap<BrickId, TablePart>, cache: Box<Cache> },
 }
 
 /// The part of one of a table's bricks that is needed.
@@ -38,10 +38,15 @@ pub struct TablePart {
     pub tiles: Box<dyn TileSource>,
 }
 
+#[derive(Default)]
 struct Cache {
     /// Decoded tiles, with the most recently used first.
     tiles: VecDeque<(Region, Buffer)>,
     most_bytes: u64,
+    /// Whether the pass takes no cell twice. A tile that is taken whole is then not kept.
+    takes_once: bool,
+    /// Room for such a tile, which stays in the core's cache.
+    passing: Buffer,
 }
 
 impl Table {
@@ -57,7 +62,7 @@ impl Table {
         layout: Layout,
         parts: BTreeMap<BrickId, TablePart>,
     ) -> Self {
-        let cache = Cache { tiles: VecDeque::new(), most_bytes: CACHE_BYTES };
+        let cache = Box::new(Cache { most_bytes: CACHE_BYTES, ..Cache::default() });
         let cells = Cells::Stored { layout, parts, cache };
         Self { gather, dtype, cells, stopped_at: None }
     }
@@ -65,9 +70,11 @@ impl Table {
     /// Makes room for the stored tiles that one of these tiles takes, if the next will take them too.
     pub(crate) fn recut_into(mut self, tiling: &Tiling) -> Self {
         let positions = tiling.positions();
-        if let Cells::Stored { parts, cache, .. } = &mut self.cells
-            && positions.cells() > 1
-        {
+        let Cells::Stored { parts, cache, .. } = &mut self.cells else { return self };
+        let has_list = self.gather.indices.iter().any(|it| matches!(it, Index::Lookup { .. }));
+        cache.takes_once =
+            !has_list && self.gather.project(&tiling.region).cells() == tiling.region.cells();
+        if positions.cells() > 1 {
             let middle = Vec::from_iter(positions.0.iter().map(|it| (it.start + it.end - 1) / 2));
             let taken = self.gather.taken(&tiling.tile(&middle));
             let bytes = |TablePart { tiling, .. }: &TablePart| {
@@ -122,8 +129,13 @@ impl Table {
                 let region = part.tiling.tile(&position);
                 stopped_at.take_if(|it| (it.0, &it.1) == (brick, &position));
                 if stopped_at.is_none() && taken.meets(&region) {
-                    let Poll::Ready(cells) = cache.get(&mut *part.tiles, &position, &region)?
-                    else {
+                    let cells = if cache.takes_once && taken.bounds.contains(&region) {
+                        let read = part.tiles.read(&position, &region, &mut cache.passing)?;
+                        read.map(|()| &cache.passing[..])
+                    } else {
+                        cache.get(&mut *part.tiles, &position, &region)?
+                    };
+                    let Poll::Ready(cells) = cells else {
                         *stopped_at = Some((brick, position));
                         return Poll::Pending;
                     };
