@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Fold, Region};
 
 /// A function of each *line*: the cells of the grid's last axes, in C order. One tile spans those
-/// axes, so a line needs nothing of other bricks. It takes floats, and gives float64.
+/// axes, so a line needs nothing of other bricks. It takes floats, works in float64, and rounds each
+/// result to its operator's type.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Lines {
     /// What it gives.

@@ -140,6 +140,9 @@ impl Builder {
         let mut reads = self.demand(operator, cells).window_times;
         let mut extent =
             Extent { tiling: self.layout.tiling(cells), skipped: 0, is_totalled: false };
+        for axis in shared_axes(&self.formula, operator) {
+            extent.tiling.region.0[axis].end = cells.0[axis].start + 1;
+        }
         let maker = match (&this.action, input) {
             (Action::Read(_), Input::Stored(source)) => TileMaker::Read(source),
             (Action::Gather(_), Input::Table(table)) if self.formula.layout.is_some() => {
@@ -149,7 +152,7 @@ impl Builder {
             (Action::Lines(lines), Input::Nothing) => {
                 let len = this.domain.cells_over(lines.first_axis(cells)..cells.rank());
                 let types = this.inputs.iter().map(|&input| self.formula.operators[input].dtype);
-                TileMaker::Lines(LineKernel::new(lines, len as usize), types.collect())
+                TileMaker::Lines(LineKernel::new(lines, len as usize).into(), types.collect())
             }
             (Action::Map(map), Input::Nothing) => TileMaker::Map(map.clone()),
             (Action::Scan(scan), Input::Scan(start)) => {
@@ -210,6 +213,24 @@ impl Builder {
         let schedule = work.schedule();
         Pass::new(formula, makers, extents, schedule, bounds)
     }
+}
+
+/// The axes along which one cell of an operator can stand for all. That is so if it only guides a
+/// function of lines, as a map of regions or a matrix does, and no such guide varies along them.
+fn shared_axes(formula: &Formula, operator: usize) -> Vec<usize> {
+    let root = formula.root();
+    let Action::Lines(lines) = &root.action else { return Vec::new() };
+    let guides = formula.in_pass(&root.inputs[1..]);
+    if !guides.contains(&operator) || !guides.is_disjoint(&formula.in_pass(&root.inputs[..1])) {
+        return Vec::new();
+    }
+    let is_shared = |&axis: &usize| {
+        guides.iter().all(|&guide| match &formula.operators[guide].action {
+            Action::Gather(gather) => gather.axes().all(|followed| followed != Some(axis)),
+            action => matches!(action, Action::Map(_)),
+        })
+    };
+    (0..lines.first_axis(&root.domain)).filter(is_shared).collect()
 }
 
 /// The shortest range on an axis that holds all of some boxes.

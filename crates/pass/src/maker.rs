@@ -16,7 +16,7 @@ pub enum TileMaker {
     Scan(Lanes),
     Stencil(Box<Windows>),
     /// With the type of each input.
-    Lines(LineKernel, Vec<DType>),
+    Lines(Box<LineKernel>, Vec<DType>),
     /// A reduction's results, in boxes.
     Results(Vec<(Region, Bytes)>),
 }
@@ -44,8 +44,9 @@ impl TileMaker {
             Self::Map(map) => apply(map, operator, inputs, output)?,
             Self::Stencil(windows) => windows.make(operator, inputs, output)?,
             Self::Lines(kernel, types) => {
-                let inputs = types.iter().zip(inputs).map(|(&dtype, it)| (dtype, &it.cells[..]));
-                kernel.run(&Vec::from_iter(inputs), &mut output.cells);
+                let inputs =
+                    types.iter().zip(inputs).map(|(&dtype, it)| (dtype, &it.region, &it.cells[..]));
+                kernel.run(&Vec::from_iter(inputs), operator.dtype, &mut output.cells);
             }
             Self::Results(boxes) => {
                 let size = operator.dtype.size();

@@ -235,8 +235,17 @@ impl Puller<'_> {
         let (this, extents) = (&self.work.formula.operators[operator], self.work.extents);
         let inputs = match &this.action {
             Action::Read(_) | Action::Gather(_) | Action::Reduce(_) => Vec::new(),
-            Action::Map(_) | Action::Scan(_) | Action::Lines(_) => {
+            Action::Map(_) | Action::Scan(_) => {
                 this.inputs.iter().map(|&input| self.pull(input, position)).collect()
+            }
+            Action::Lines(_) => {
+                // An input that many lines share has one position on some axes.
+                let nearest = |input: usize| {
+                    let own = extents[&input].tiling.positions();
+                    let axes = position.iter().zip(&own.0);
+                    Vec::from_iter(axes.map(|(&x, own)| x.clamp(own.start, own.end - 1)))
+                };
+                this.inputs.iter().map(|&input| self.pull(input, &nearest(input))).collect()
             }
             Action::Stencil(stencil) => {
                 let (input, source) = (this.inputs[0], &extents[&this.inputs[0]].tiling);

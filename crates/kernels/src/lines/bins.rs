@@ -4,44 +4,57 @@ use std::ops::Range;
 
 use halocline_core::{Binning, Closed, DType, Fold};
 
-/// `lines` has the values, and then each key. `results` gets each bin's total, and then its count.
-pub(super) fn totals(fold: Fold, keys: &[Binning], lines: &[&[f64]], results: &mut [f64]) {
+/// A bin, and the places of some neighbouring cells that are in it.
+pub(super) type Run = (u32, Range<u32>);
+
+/// Each run's bin and values. Neighbours are often in one region, whose total then stays in a register.
+fn each<'a>(runs: &[Run], values: &'a [f64]) -> impl Iterator<Item = (usize, &'a [f64])> {
+    runs.iter().map(|(bin, at)| (*bin as usize, &values[at.start as usize..at.end as usize]))
+}
+
+/// `results` gets each bin's total, and then its count.
+pub(super) fn totals(fold: Fold, runs: &[Run], values: &[f64], results: &mut [f64]) {
     let (totals, counts) = results.split_at_mut(results.len() / 2);
     counts.fill(0.0);
     totals.fill(if fold == Fold::Sum { 0.0 } else { f64::NAN });
-    for_each_run(keys, &lines[1..], |bin, places| {
-        let (mut total, mut count) = (totals[bin], 0u32);
-        for &value in &lines[0][places] {
-            total = match fold {
-                _ if value.is_nan() => continue,
-                Fold::Min if total <= value => total,
-                Fold::Max if total >= value => total,
-                Fold::Min | Fold::Max => value,
-                _ => total + value,
-            };
-            count += 1;
-        }
-        totals[bin] = total;
-        counts[bin] += f64::from(count);
-    });
+    let (runs, to) = (each(runs, values), (&mut *totals, &mut *counts));
+    match fold {
+        Fold::Min => add(runs, to, |total, value| if total <= value { total } else { value }),
+        Fold::Max => add(runs, to, |total, value| if total >= value { total } else { value }),
+        _ => add(runs, to, |total, value| total + value),
+    }
     // A later sum would leave out a NaN that infinities have made, so the count carries it on.
     for (_, count) in totals.iter().zip(counts).filter(|it| fold == Fold::Sum && it.0.is_nan()) {
         *count = f64::NEG_INFINITY;
     }
 }
 
-/// The same for values that are the bits of integers. Each total's remainder comes after the counts.
+fn add<'a>(
+    runs: impl Iterator<Item = (usize, &'a [f64])>,
+    (totals, counts): (&mut [f64], &mut [f64]),
+    join: impl Fn(f64, f64) -> f64,
+) {
+    for (bin, values) in runs {
+        let known = values.iter().filter(|value| !value.is_nan());
+        let (total, count) =
+            known.fold((totals[bin], 0u32), |(total, count), &it| (join(total, it), count + 1));
+        totals[bin] = total;
+        counts[bin] += f64::from(count);
+    }
+}
+
+/// As [`totals`], for values that are the bits of integers. Each total's remainder comes after the counts.
 pub(super) fn exact_totals(
     fold: Fold,
-    keys: &[Binning],
-    (dtype, lines): (DType, &[&[f64]]),
+    runs: &[Run],
+    (dtype, values): (DType, &[f64]),
     results: &mut [f64],
 ) {
     let bins = results.len() / 3;
     let mut totals = vec![(0i128, 0u32); bins];
-    for_each_run(keys, &lines[1..], |bin, places| {
+    for (bin, values) in each(runs, values) {
         let (total, count) = &mut totals[bin];
-        for bits in lines[0][places].iter().map(|value| value.to_bits()) {
+        for bits in values.iter().map(|value| value.to_bits()) {
             let value = if dtype.is_unsigned() { bits.into() } else { i128::from(bits as i64) };
             *total = match fold {
                 Fold::Min if *count > 0 => value.min(*total),
@@ -50,7 +63,7 @@ pub(super) fn exact_totals(
             };
             *count += 1;
         }
-    });
+    }
     for (bin, (total, count)) in totals.into_iter().enumerate() {
         let rest = total.rem_euclid(1 << 40);
         results[bin] = (total - rest) as f64;
@@ -59,10 +72,9 @@ pub(super) fn exact_totals(
     }
 }
 
-/// Gives `take` the bin and the places of each run of cells whose keys are the same, in order.
-/// Neighbours are often in one region, whose total can then stay in a register.
-#[inline(always)]
-fn for_each_run(keys: &[Binning], lines: &[&[f64]], mut take: impl FnMut(usize, Range<usize>)) {
+/// Lists the runs of cells whose keys are the same, in order. `lines` has each key.
+pub(super) fn find_runs(keys: &[Binning], lines: &[&[f64]], found: &mut Vec<Run>) {
+    found.clear();
     // Where each key next changes, and its bin until then.
     let (mut runs, mut start) = (vec![(0, None); keys.len()], 0);
     while start < lines[0].len() {
@@ -79,7 +91,7 @@ fn for_each_run(keys: &[Binning], lines: &[&[f64]], mut take: impl FnMut(usize, 
             bin = bin.zip(run.1).map(|(outer, own)| outer * keys[nth].count() + own);
         }
         if let Some(bin) = bin {
-            take(bin, start..end);
+            found.push((bin as u32, start as u32..end as u32));
         }
         start = end;
     }

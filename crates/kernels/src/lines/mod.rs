@@ -3,20 +3,38 @@
 mod bins;
 mod fit;
 mod quantiles;
+mod sparse;
 
 use bytemuck::{cast_slice, cast_slice_mut};
-use halocline_core::{DType, LineKind, Lines, Pools};
+use halocline_core::{DType, LineKind, Lines, Pools, Region};
 
-use crate::float::Float;
+use crate::{float::Float, simd::vectorised};
+
+/// The type, the box and the cells of some whole lines.
+type Input<'a> = (DType, &'a Region, &'a [u8]);
 
 /// Applies one function to the lines of any number of tiles.
 pub struct LineKernel {
     kind: LineKind,
+    /// How many axes a line spans.
+    rank: usize,
     /// The cells of a line, and its results.
     len: usize,
     results: usize,
     /// The places in a line of each pool's cells, unless the whole line is the only pool.
     pools: Option<Vec<Vec<u32>>>,
+    guide: Guide,
+}
+
+/// What has been made of one line of the inputs after the first. Many lines of the first may share it.
+#[derive(Default)]
+struct Guide {
+    /// The box that it came from, and its place among that box's lines.
+    tile: Region,
+    line: Option<usize>,
+    runs: Vec<bins::Run>,
+    matrix: sparse::Matrix,
+    along: Vec<f64>,
 }
 
 impl LineKernel {
@@ -27,31 +45,35 @@ impl LineKernel {
             _ => None,
         };
         let results = lines.results.iter().product::<u64>() as usize;
-        Self { kind: lines.kind.clone(), len, results, pools: pools.map(|it| members(it, len)) }
+        let (pools, rank) = (pools.map(|it| members(it, len)), lines.results.len());
+        Self { kind: lines.kind.clone(), rank, len, results, pools, guide: Guide::default() }
     }
 
     /// About the most working memory that it takes for this many inputs.
     pub fn memory_bytes(&self, inputs: usize) -> u64 {
-        let copies = inputs + if matches!(self.kind, LineKind::Fit { .. }) { 4 } else { 1 };
+        let copies =
+            inputs + if matches!(self.kind, LineKind::Fit { .. }) { 4 } else { inputs.min(2) };
         let pooled: usize = self.pools.iter().flatten().map(Vec::len).sum();
         (copies * self.len * size_of::<f64>() + pooled * size_of::<(u32, f64)>()) as u64
     }
 
-    /// Fills `output` with the results of each line of the `inputs`.
-    pub fn run(&self, inputs: &[(DType, &[u8])], output: &mut [u8]) {
-        let output: &mut [f64] = cast_slice_mut(output);
-        let mut widened = vec![Vec::new(); inputs.len()];
+    /// Fills `output`, which has floats of this type, with the results of each line of the first input.
+    ///
+    /// The others have one box. Where that has a single cell on an axis, they are the same all along it.
+    pub fn run(&mut self, inputs: &[Input], dtype: DType, output: &mut [u8]) {
+        let (first, others) = inputs.split_first().expect("there is an input");
+        let (mut room, mut rooms) = (Vec::new(), vec![Vec::new(); others.len()]);
         let (mut ranker, mut fitter) = (quantiles::Ranker::default(), fit::Fitter::default());
-        let pools = self.pools.as_deref();
-        for (nth, results) in output.chunks_exact_mut(self.results).enumerate() {
-            let lines = inputs.iter().zip(&mut widened);
-            let lines: Vec<_> = lines.map(|(&input, room)| self.line(input, nth, room)).collect();
-            let values = lines[0];
+        let results = &mut vec![0.0; self.results][..];
+        for (shared, nth) in pairs(first.1, others.first().unwrap_or(first).1, self.rank) {
+            self.prepare(others, shared, &mut rooms);
+            let (values, pools) = (self.line(first, nth, &mut room), self.pools.as_deref());
+            let Guide { runs, matrix, along, .. } = &self.guide;
             results.fill(f64::NAN);
             match &self.kind {
-                LineKind::Bins { fold, keys } => bins::totals(*fold, keys, &lines, results),
-                LineKind::IntegerBins { fold, keys } => {
-                    bins::exact_totals(*fold, keys, (inputs[0].0, &lines), results);
+                LineKind::Bins { fold, .. } => bins::totals(*fold, runs, values, results),
+                LineKind::IntegerBins { fold, .. } => {
+                    bins::exact_totals(*fold, runs, (first.0, values), results);
                 }
                 _ if values.iter().all(|value| value.is_nan()) => {}
                 LineKind::Quantiles { q, method, .. } => {
@@ -62,23 +84,66 @@ impl LineKernel {
                     results[0] = labels.as_ref().map_or(index as f64, |labels| labels[index]);
                 }
                 LineKind::Fit { x, .. } => fitter.fit(x, values, pools, results),
-                LineKind::Crossings { levels } => crossings(values, lines[1], levels, results),
-                LineKind::Sparse => sparse_product(&lines, results),
+                LineKind::Crossings { levels } => crossings(values, along, levels, results),
+                LineKind::Sparse => matrix.times(values, results),
+            }
+            let output = &mut output[nth * self.results * dtype.size()..];
+            match dtype {
+                DType::Float32 => round::<f32>(results, cast_slice_mut(output)),
+                _ => round::<f64>(results, cast_slice_mut(output)),
             }
         }
-        output.iter_mut().for_each(|cell| *cell = cell.canonical());
+    }
+
+    /// Makes the guide from one line of the inputs after the first, unless it is made already.
+    fn prepare(&mut self, inputs: &[Input], nth: usize, rooms: &mut [Vec<f64>]) {
+        let Some(&(_, tile, _)) = inputs.first() else { return };
+        if self.guide.line.replace(nth) == Some(nth) && self.guide.tile == *tile {
+            return;
+        }
+        self.guide.tile.0.clone_from(&tile.0);
+        let lines = inputs.iter().zip(rooms).map(|(input, room)| self.line(input, nth, room));
+        let lines = Vec::from_iter(lines);
+        match &self.kind {
+            LineKind::Bins { keys, .. } | LineKind::IntegerBins { keys, .. } => {
+                bins::find_runs(keys, &lines, &mut self.guide.runs);
+            }
+            LineKind::Sparse => self.guide.matrix = sparse::Matrix::new(&lines, self.results),
+            _ => lines[0].clone_into(&mut self.guide.along),
+        }
     }
 
     /// 64-bit integers keep their bits.
-    fn line<'a>(&self, input: (DType, &'a [u8]), nth: usize, room: &'a mut Vec<f64>) -> &'a [f64] {
+    fn line<'a>(&self, input: &Input<'a>, nth: usize, room: &'a mut Vec<f64>) -> &'a [f64] {
         let cells = nth * self.len..(nth + 1) * self.len;
         if input.0.size() == size_of::<f64>() {
-            return &cast_slice(input.1)[cells];
+            return &cast_slice(input.2)[cells];
         }
-        room.clear();
-        room.extend(cast_slice::<_, f32>(input.1)[cells].iter().copied().map(f64::from));
+        room.resize(self.len, 0.0);
+        let narrow: &[f32] = &cast_slice(input.2)[cells];
+        vectorised!(|_| for (wide, &narrow) in room.iter_mut().zip(narrow) {
+            *wide = narrow.into();
+        });
         room
     }
+}
+
+/// For each line of `all`, the place of the line of `shared` that goes with it, and its own place.
+/// They come in order. A line spans `rank` axes.
+fn pairs(all: &Region, shared: &Region, rank: usize) -> Vec<(usize, usize)> {
+    let mut pairs = vec![(0, 0)];
+    for axis in 0..all.rank() - rank {
+        let [few, len] = [shared, all].map(|it| it.len(axis) as usize);
+        assert!(few == 1 || shared.0[axis] == all.0[axis], "the inputs have other lines");
+        let within = |(a, b)| (0..len).map(move |x| (a * few + x.min(few - 1), b * len + x));
+        pairs = pairs.into_iter().flat_map(within).collect();
+    }
+    pairs.sort_unstable();
+    pairs
+}
+
+fn round<F: Float>(results: &[f64], output: &mut [F]) {
+    output.iter_mut().zip(results).for_each(|(cell, &it)| *cell = F::round(it).canonical());
 }
 
 fn members(Pools { groups, before, after }: &Pools, len: usize) -> Vec<Vec<u32>> {
@@ -122,18 +187,5 @@ fn crossings(values: &[f64], along: &[f64], levels: &[f64], results: &mut [f64])
             low -= 1;
             results[low] = at(levels[low]);
         }
-    }
-}
-
-/// `lines` has the values, and then each entry's row, column and weight.
-fn sparse_product(lines: &[&[f64]], results: &mut [f64]) {
-    let index = |number: f64| (f64::from(number as u32) == number).then_some(number as usize);
-    let mut is_begun = vec![false; results.len()];
-    for ((&row, &column), &weight) in lines[1].iter().zip(lines[2]).zip(lines[3]) {
-        let row = index(row).filter(|&row| row < results.len() && weight != 0.0);
-        let Some(row) = row else { continue };
-        let value = index(column).and_then(|column| lines[0].get(column)).unwrap_or(&f64::NAN);
-        let sum = if std::mem::replace(&mut is_begun[row], true) { results[row] } else { 0.0 };
-        results[row] = sum + weight * value;
     }
 }

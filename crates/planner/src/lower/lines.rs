@@ -84,8 +84,12 @@ impl Lowering<'_> {
         let mut frame = Frame { graph: &mut self.graph, grid, region: with(&line) };
         let inputs = inputs.into_iter().map(|input| frame.spread(input, &indices));
         let inputs: Vec<_> = inputs.collect::<Result<_>>()?;
+        let dtype = match kind {
+            LineKind::Sparse | LineKind::Crossings { .. } => types::fractional(schema.dtype),
+            _ => DType::Float64,
+        };
         let lines = Lines { kind, results: padded(&made) };
-        let operator = frame.add(Action::Lines(lines), &inputs, DType::Float64)?;
+        let operator = frame.add(Action::Lines(lines), &inputs, dtype)?;
 
         let mut result = Value { grid, uncut: with(&made), ..value.clone() };
         along.iter().for_each(|&axis| result.labels.drop_along(&schema.dims[axis]));
@@ -266,8 +270,7 @@ impl Lowering<'_> {
         let (at, results) = (along[0], to.iter().map(|(dim, len)| Axis::new(dim, *len)).collect());
         let over = OverLines { kind: LineKind::Sparse, inputs, along, results };
         let results = self.over_lines(&value, over)?;
-        let result = self.arranged(&results, &value, "", at)?;
-        self.unary(result, Function::Cast(types::fractional(value.schema.dtype)))
+        self.arranged(&results, &value, "", at)
     }
 
     pub(super) fn transform(&mut self, input: &Value, transform: &Transform) -> Result<Value> {
@@ -294,7 +297,7 @@ impl Lowering<'_> {
         let sorted = self.arranged(&results, &value, "", axis)?;
         let mut result = self.by_lists(&sorted, &[List { from: &name, to: &name, indices }])?;
         result.labels.insert(target, len);
-        self.unary(result, Function::Cast(types::fractional(value.schema.dtype)))
+        Ok(result)
     }
 }
 
