@@ -17,8 +17,8 @@ use crate::simd::prefetch;
 pub(super) const SPAN: usize = BLOCK;
 /// Differences held at a time: enough that packing never waits on a recent store.
 const BATCH: usize = 2 * BLOCK;
-/// The output is on its way to a disk, and so rarely in the cache. Blocks are written in bursts,
-/// which outrun the processor's own prefetching.
+/// Stored bytes are on their way to or from a disk or a peer, and so rarely in the cache. Blocks are
+/// moved in bursts, which outrun the processor's own prefetching.
 const PREFETCH_BYTES: usize = 4096;
 
 #[repr(align(64))]
@@ -148,6 +148,7 @@ impl<'a, W: Word> Unpacker<'a, W> {
             }
             let (frame, count) = (Frame { base: load(&header[2..]), width, shift }, count - start);
             let (body, rest) = rest.split_at_checked(frame.block_bytes(count.min(BLOCK)))?;
+            prefetch(body, PREFETCH_BYTES);
             frame.unpack_block(body, count.min(BLOCK), &mut self.halves, block);
             self.from = rest;
         }
