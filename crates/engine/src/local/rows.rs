@@ -108,8 +108,12 @@ impl Row {
     }
 
     fn change<T>(&self, change: impl FnOnce(&mut Folder) -> T) -> T {
-        let changed = change(&mut self.0.folder.lock());
-        self.0.writer.wake();
+        let mut folder = self.0.folder.lock();
+        let (changed, is_ready) = (change(&mut folder), folder.is_ready());
+        drop(folder);
+        if is_ready {
+            self.0.writer.wake();
+        }
         changed
     }
 
@@ -121,7 +125,8 @@ impl Row {
         mut producer: Box<dyn Producer>,
     ) -> Result<FoldedBrick> {
         let Shared { local, account, .. } = &*self.0;
-        self.change(|folder| folder.begin(place, key));
+        self.0.folder.lock().begin(place, key);
+        self.0.writer.wake();
         let packer = Packer::detached(dtype, tiling, local.settings.compress);
         let (slabs, bytes) = (producer.slab_keys(), producer.memory_bytes());
         let (row, imprint) = (self.clone(), Imprint::default());

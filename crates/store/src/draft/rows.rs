@@ -41,12 +41,16 @@ impl Packer {
 
     /// Adds the tile of bytes that starts with these and goes on with zeros. Gives them as they will
     /// go to the disk.
-    pub(crate) fn add_trimmed(&mut self, number: usize, mut cells: Vec<u8>) -> &[u8] {
+    pub(crate) fn add_trimmed(&mut self, number: usize, start: &[u8]) -> &[u8] {
         let tiling = &self.index.contents.tiling;
         let position = tiling.positions().point(number as u64);
-        let len = tile::encode_trimmed(&cells, &mut self.buffer[self.len..]);
-        cells.resize(tiling.tile(&position).cells() as usize, 0);
-        self.record(&position, len, tile::hash(&cells));
+        let room = tile::bound(tiling.tile(&position).cells() as usize);
+        let whole = &mut self.buffer[self.len..][..room];
+        let len = tile::encode_trimmed(start, whole);
+        // The zeros are only hashed. The next tile takes their place.
+        whole[len..].fill(0);
+        let hash = tile::hash(&whole[1..]);
+        self.record(&position, len, hash);
         &self.latest().1[1..]
     }
 
@@ -55,11 +59,14 @@ impl Packer {
         let more = tiling.positions().cells() as usize - self.index.extents.len();
         let room = more * tile::bound(tiling.largest_tile() as usize);
         // A small brick's buffer has room for just the tiles that it was to have.
-        let mut buffer = Buffer::new(super::buffer_bytes().min(self.len + room));
-        buffer[..self.len].copy_from_slice(&self.buffer[..self.len]);
+        let needed = super::buffer_bytes().min(self.len + room);
+        if self.buffer.len() < needed {
+            let tiles = std::mem::replace(&mut self.buffer, Buffer::new(needed));
+            self.buffer[..self.len].copy_from_slice(&tiles[..self.len]);
+        }
         self.index.extents.splice(..0, repeat_n(Extent::default(), more));
         self.index.contents.tiles.splice(..0, repeat_n(Digest::default(), more));
         self.stored_hashes.splice(..0, repeat_n(Digest::default(), more));
-        (self.index.contents.tiling, self.buffer) = (tiling, buffer);
+        self.index.contents.tiling = tiling;
     }
 }

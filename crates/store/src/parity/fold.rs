@@ -16,6 +16,9 @@ use super::{
 };
 use crate::{Contents, Key, Packer, record::v1::row};
 
+/// The sums that make a turn on a core worth its cost.
+const SUMS_A_TURN: usize = 8;
+
 /// A keeper's word on the rows that it has made. The two keepers of a stripe must give the same.
 ///
 /// Each has checked its own sums against its signatures of the members, so this shows that they are
@@ -151,9 +154,10 @@ impl Folder {
         member.contents = Some(contents);
     }
 
-    /// Whether [`advance`](Self::advance) has anything to do.
+    /// Whether [`advance`](Self::advance) has enough to do.
     pub fn is_ready(&self) -> bool {
-        !self.ready.is_empty() || self.members.iter().flatten().all(|it| it.contents.is_some())
+        self.ready.len() >= SUMS_A_TURN
+            || self.members.iter().flatten().all(|it| it.contents.is_some())
     }
 
     /// Adds at most one slot to the row's draft, and says whether any is left. Each sum is shown to
@@ -166,11 +170,11 @@ impl Folder {
             return Ok(true);
         };
         if self.attestation.is_some() {
-            packer.add_trimmed(number, slot);
+            packer.add_trimmed(number, &slot);
             return Ok(!self.ready.is_empty());
         }
         computed(&mut slot);
-        self.written.add(number, packer.add_trimmed(number, slot));
+        self.written.add(number, packer.add_trimmed(number, &slot));
         Ok(true)
     }
 

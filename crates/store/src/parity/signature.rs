@@ -12,20 +12,23 @@ use super::code::{Parity, add};
 
 /// A prime, so that faults at a stride of a power of two fall in different lanes.
 const LANES: usize = 4093;
+/// Whole vectors, since the odd bytes would take longer than all the rest. The further lanes mean nothing.
+const PADDED_LANES: usize = LANES.next_multiple_of(64);
 
 #[derive(Clone)]
 pub(super) struct Signature(Vec<u8>);
 
 impl Default for Signature {
     fn default() -> Self {
-        Self(vec![0; LANES])
+        Self(vec![0; PADDED_LANES])
     }
 }
 
 impl Signature {
     /// Takes in the tile or the sum that has this number. The order does not matter.
     pub fn add(&mut self, number: usize, bytes: &[u8]) {
-        for (place, block) in (0u64..).zip(bytes.chunks(LANES)) {
+        for (place, start) in (0u64..).zip((0..bytes.len()).step_by(LANES)) {
+            let block = &bytes[start..bytes.len().min(start + PADDED_LANES)];
             let drawn = tile::hash(&((number as u64) << 32 | place).to_le_bytes()).number();
             add(&mut self.0, 1 + (drawn as u32 % 255) as u8, block);
         }
@@ -39,6 +42,6 @@ impl Signature {
     }
 
     pub fn hash(&self) -> Digest {
-        tile::hash(&self.0)
+        tile::hash(&self.0[..LANES])
     }
 }

@@ -23,7 +23,7 @@ fn brick(number: u64, shape: [u64; 2]) -> Given {
     let encode = |(tile, position): (usize, Vec<u64>)| {
         let draw = |at: u64| Digest::of_value(&(number, tile, at)).number() as u64;
         let len = draw(0) % (1 + tiling.tile(&position).cells());
-        packer.add_trimmed(tile, (0..len).map(|at| draw(at) as u8).collect());
+        packer.add_trimmed(tile, &Vec::from_iter((0..len).map(|at| draw(at) as u8)));
         packer.take_latest().unwrap().1.to_vec()
     };
     let tiles = tiling.positions().points().enumerate().map(encode).collect();
