@@ -3,10 +3,11 @@
 import argparse
 from pathlib import Path
 
-from . import bricks, everyone, jobs, lab, nodes, readers, versions
+from . import bricks, clients, everyone, jobs, lab, nodes, readers, versions
 
 CROWDS = {
     "bricks": bricks.run,
+    "clients": clients.run,
     "everyone": everyone.run,
     "jobs": jobs.run,
     "nodes": nodes.run,

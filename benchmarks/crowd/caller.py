@@ -35,10 +35,11 @@ class Caller:
             raise RuntimeError(answer.decode())
         return answer
 
-    async def job(self, route: str, **body: Any) -> None:
+    async def job(self, route: str, **body: Any) -> Any:
         job = json.loads(await self.send("POST", f"{route}?wait=60", body))
         if job["state"] != "committed":
             raise RuntimeError(f"a job is {job['state']}: {job['error']}")
+        return job
 
     def close(self) -> None:
         self._writer.close()
