@@ -86,6 +86,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Parity](parity.md), [its rows](parity-rows.md), [its faults](parity-faults.md) | Keepers fold the tiles that they compute |
 | [Who gets parity](parity-choice.md) | A brief test of the disks and links, as a large job starts |
 | [Sick machines](slow-nodes.md) | A node's disk and cores are compared with its peers' |
+| [Queues on the links](link-queues.md) | Receivers narrow their windows while small jobs are about |
 | [The queue](queue.md), [relative priority](relative-priority.md) | Jobs wait for room, and go ahead of far larger ones |
 | [Trusted checks](trusted-checks.md) | An option shares recently checked tiles unread |
 | [A lost leader](lost-leader.md) | Voters elect as soon as most of them miss it |

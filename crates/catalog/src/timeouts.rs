@@ -233,6 +233,11 @@ const MINUTE_MS: u64 = 60 * 1000;
 pub const HOUR_MS: u64 = 60 * MINUTE_MS;
 const DAY_MS: u64 = 24 * HOUR_MS;
 
+/// A job that ends within this spends much of its time on round trips.
+pub const QUICK_JOB: Duration = Duration::from_secs(2);
+/// How long the leader tells of such a job, and how long a node then expects more.
+pub const QUICK_JOBS_EXPECTED: Duration = Duration::from_secs(15);
+
 /// A period in whole milliseconds.
 pub const fn ms(period: Duration) -> u64 {
     period.as_millis() as u64

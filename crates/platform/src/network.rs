@@ -60,6 +60,9 @@ pub trait Network: Send + Sync + 'static {
     fn last_heard(&self, _addr: &str) -> Option<Instant> {
         None
     }
+
+    /// For this long, keeps bulk replies from queueing on the link, even if they then come a little slower.
+    fn keep_queues_short(&self, _time: Duration) {}
 }
 
 impl dyn Network {

@@ -10,6 +10,8 @@
 //! | Disk | Pauses for a medium job, and during a priority window | Pauses during a window | Starts at once |
 //! | Network | Copies are [throttled](Throttle) while either is about | Pauses during a window | Starts at once |
 //!
+//! While quick jobs run beside a long one, every link also [keeps its queues short](crate::Network::keep_queues_short).
+//!
 //! No size makes a job medium. It is one that has far less to do on a node than another has left.
 //!
 //! A *priority window* is open while a small job or the catalog is using the disk. A disk serves

@@ -21,6 +21,7 @@ use tokio::{
 
 use crate::{
     frame::{CALLS, FRAME_BYTES, Kind, Message, broken},
+    intake::Intake,
     link::Link,
     socket,
     tls::Tls,
@@ -50,11 +51,13 @@ pub(crate) struct Pool {
     connections: Mutex<HashMap<Route, Arc<Connection>>>,
     /// The addresses whose refusal has been logged.
     warned: Mutex<HashSet<String>>,
+    pub intake: Intake,
 }
 
 impl Pool {
     pub fn new(tls: Tls) -> Arc<Self> {
-        Arc::new(Self { tls, connections: Mutex::default(), warned: Mutex::default() })
+        let (connections, warned) = Default::default();
+        Arc::new(Self { tls, connections, warned, intake: Intake::new() })
     }
 
     pub async fn call(
@@ -109,7 +112,7 @@ impl Pool {
     }
 
     async fn keep(self: Arc<Self>, route: Route, connection: Arc<Connection>) {
-        let (Ok(cause) | Err(cause)) = connection.run(&route, &self.tls).await;
+        let (Ok(cause) | Err(cause)) = connection.run(&route, &self).await;
         self.connections.lock().remove(&route);
         // Callers treat every failure as a node that is down. A refusal of this node's keys or
         // release needs the operator, so it is logged, once for each address.
@@ -135,7 +138,7 @@ struct Connection {
 
 impl Connection {
     /// Connects, and carries calls until the connection ends. Gives the reason that it ended.
-    async fn run(&self, route: &Route, tls: &Tls) -> io::Result<io::Error> {
+    async fn run(&self, route: &Route, Pool { tls, intake, .. }: &Pool) -> io::Result<io::Error> {
         let (socket, round_trip) = socket::dial(&route.addr).await?;
         let port = socket.peer_addr()?;
         socket.set_nodelay(true)?;
@@ -143,10 +146,17 @@ impl Connection {
         if route.lane == Lane::Urgent {
             socket::expedite(&socket);
         }
+        let mut window = socket::Window::of(&socket);
+        let mut inlet = (route.lane == Lane::Bulk).then(|| intake.inlet());
+        let meter = |bytes, is_arriving| {
+            if let Some(inlet) = &mut inlet {
+                window.limit(inlet.note(bytes, is_arriving));
+            }
+        };
         let stream = timeout(HANDSHAKE, tls.connect(socket)).await??;
         self.established.store(true, Relaxed);
         tokio::select! {
-            cause = self.link.run(stream, IDLE, |message| self.receive(message)) => Ok(cause),
+            cause = self.link.run_metered(stream, IDLE, |it| self.receive(it), meter) => Ok(cause),
             cause = socket::until_shut(port) => Ok(cause),
         }
     }

@@ -71,6 +71,8 @@ impl Message {
 pub(crate) struct Assembler {
     /// For each call, what has come and the size of the whole.
     partial: HashMap<u64, (Vec<u8>, usize)>,
+    /// The size of the last frame's body.
+    pub latest_bytes: usize,
 }
 
 impl Assembler {
@@ -92,6 +94,7 @@ impl Assembler {
         if left > MESSAGE_BYTES {
             return Err(broken("an oversized message"));
         }
+        self.latest_bytes = left.min(FRAME_BYTES);
         match (kind, left) {
             (Kind::Ping, 0) => return Ok(None),
             (Kind::Cancel, 0) => drop(self.partial.remove(&call)),

@@ -11,6 +11,7 @@ mod caller;
 mod certificate;
 mod constrained;
 mod frame;
+mod intake;
 mod link;
 mod listener;
 mod outbox;
@@ -19,7 +20,10 @@ mod secrets;
 mod socket;
 mod tls;
 
-use std::sync::{Arc, OnceLock, Weak};
+use std::{
+    sync::{Arc, OnceLock, Weak},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
@@ -83,6 +87,10 @@ impl Network for Transport {
             Ok(handler.handle(channel, request).await)
         }
         .boxed()
+    }
+
+    fn keep_queues_short(&self, time: Duration) {
+        self.pool.intake.narrow_for(time);
     }
 
     fn last_heard(&self, addr: &str) -> Option<Instant> {

@@ -97,9 +97,20 @@ impl<Call> Link<Call> {
         idle: Duration,
         receive: impl FnMut(Message) -> io::Result<()>,
     ) -> io::Error {
+        self.run_metered(stream, idle, receive, |_, _| {}).await
+    }
+
+    /// The same, but `meter` hears of each frame's size, and whether a message is still arriving.
+    pub async fn run_metered(
+        &self,
+        stream: impl AsyncRead + AsyncWrite,
+        idle: Duration,
+        receive: impl FnMut(Message) -> io::Result<()>,
+        meter: impl FnMut(usize, bool),
+    ) -> io::Error {
         let (reader, writer) = tokio::io::split(stream);
         tokio::select! {
-            Err(cause) = self.read(reader, receive) => cause,
+            Err(cause) = self.read(reader, receive, meter) => cause,
             Err(cause) = self.write(writer) => cause,
             cause = self.watch(idle) => cause,
         }
@@ -109,10 +120,12 @@ impl<Call> Link<Call> {
         &self,
         mut stream: impl AsyncRead + Unpin,
         mut receive: impl FnMut(Message) -> io::Result<()>,
+        mut meter: impl FnMut(usize, bool),
     ) -> io::Result<()> {
         let mut assembler = Assembler::default();
         loop {
             let message = assembler.read(&mut stream).await?;
+            meter(assembler.latest_bytes, assembler.is_busy());
             {
                 let mut state = self.state.lock();
                 (state.heard, state.last_heard) = (true, Some(Instant::now()));

@@ -1,6 +1,11 @@
 //! TCP between peers, set up to notice a cut promptly and to recover from it promptly.
 
-use std::{io, net::SocketAddr, os::fd::AsFd, time::Duration};
+use std::{
+    io,
+    net::SocketAddr,
+    os::fd::{AsFd, AsRawFd, RawFd},
+    time::Duration,
+};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::{
@@ -64,6 +69,55 @@ pub(crate) fn tune(socket: &TcpStream, round_trip: Duration) {
 #[cfg(not(target_os = "linux"))]
 pub(crate) fn tune(_: &TcpStream, _: Duration) {}
 
+/// The most that a socket's peer may have on its way. Use it only while the socket is open.
+#[cfg_attr(not(target_os = "linux"), expect(dead_code))]
+pub(crate) struct Window {
+    socket: RawFd,
+    is_narrow: bool,
+}
+
+impl Window {
+    pub fn of(socket: &TcpStream) -> Self {
+        Self { socket: socket.as_raw_fd(), is_narrow: false }
+    }
+
+    /// The kernel's own tuning lifts a limit, so it must be set again and again.
+    #[cfg(target_os = "linux")]
+    pub fn limit(&mut self, bytes: Option<usize>) {
+        /// A far peer needs a window for the way itself, and is left alone.
+        const FAR_MICROS: u32 = 1000;
+        /// With room for fewer, a sender would wait for its timers.
+        const LEAST_PACKETS: u32 = 4;
+        const WIDE: u32 = 1 << 28;
+
+        let narrow = bytes.and_then(|bytes| {
+            let path = self.path().filter(|path| path.tcpi_min_rtt < FAR_MICROS)?;
+            Some((bytes as u32).max(LEAST_PACKETS * path.tcpi_advmss))
+        });
+        if std::mem::replace(&mut self.is_narrow, narrow.is_some()) || self.is_narrow {
+            let (bytes, option) = (narrow.unwrap_or(WIDE), libc::TCP_WINDOW_CLAMP);
+            let (value, size) = ((&raw const bytes).cast(), size_of_val(&bytes) as _);
+            // SAFETY: The option takes an integer, which outlives the call.
+            unsafe { libc::setsockopt(self.socket, libc::IPPROTO_TCP, option, value, size) };
+        }
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    pub fn limit(&mut self, _: Option<usize>) {}
+
+    #[cfg(target_os = "linux")]
+    fn path(&self) -> Option<libc::tcp_info> {
+        // SAFETY: It holds only integers.
+        let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+        let (mut size, to) = (size_of_val(&info) as _, (&raw mut info).cast());
+        // SAFETY: The kernel writes at most `size` bytes.
+        let outcome = unsafe {
+            libc::getsockopt(self.socket, libc::IPPROTO_TCP, libc::TCP_INFO, to, &raw mut size)
+        };
+        (outcome == 0).then_some(info)
+    }
+}
+
 /// Puts a socket's packets ahead of others in this machine's queue, and asks switches to do the same.
 #[cfg(target_os = "linux")]
 pub(crate) fn expedite(socket: &impl AsFd) {
@@ -81,3 +135,31 @@ pub(crate) fn expedite(socket: &impl AsFd) {
 
 #[cfg(not(target_os = "linux"))]
 pub(crate) fn expedite(_: &impl AsFd) {}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use tokio::{
+        io::{AsyncReadExt, copy, repeat},
+        net::TcpListener,
+    };
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_window_narrows_and_widens_again_while_bytes_flow() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (mut far, _) = listener.accept().await.unwrap();
+        tokio::spawn(async move { copy(&mut repeat(7), &mut far).await });
+        let (mut window, mut frame) = (Window::of(&near), vec![0; 64 << 10]);
+        for limit in [None, Some(1), None] {
+            for _ in 0..200 {
+                near.read_exact(&mut frame).await.unwrap();
+                window.limit(limit);
+            }
+            let path = window.path().unwrap();
+            assert_eq!(window.is_narrow, limit.is_some());
+            assert!(limit.is_none() || path.tcpi_rcv_ssthresh <= 4 * path.tcpi_advmss);
+        }
+    }
+}

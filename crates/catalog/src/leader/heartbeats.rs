@@ -69,6 +69,7 @@ impl Service {
             seats: metadata.membership.nodes().map(peer).collect(),
             position: metadata.applied,
             pause,
+            has_quick_jobs: metadata.state.has_quick_jobs(self.link.platform.host.now_ms()),
         })
     }
 

@@ -235,6 +235,9 @@ impl LocalNode {
             let first = self.steady_since().unwrap_or_else(Instant::now);
             *self.contact.lock() = Some(Contact { first, last: Instant::now() });
             let HeartbeatReply { established, pause, .. } = reply;
+            if reply.has_quick_jobs {
+                self.link.platform.network.keep_queues_short(timeouts::QUICK_JOBS_EXPECTED);
+            }
             let directives = reply.directives.clone();
             self.take_reply(reply);
             if directives.as_ref().is_none_or(|directives| directives.incarnation != incarnation) {

@@ -12,9 +12,14 @@ use super::{
     State,
     room::{Parts, Reservation},
 };
-use crate::{Directives, Disks, Input, Job, JobState, LabelsRef, Stats, Submission, User};
+use crate::{
+    Directives, Disks, Input, Job, JobState, LabelsRef, Stats, Submission, User,
+    timeouts::{self, ms},
+};
 
 const MOST_RUNNING: usize = halocline_core::limits::RUNNING_JOBS;
+/// How many of the newest jobs are searched for a quick one, at every heartbeat.
+const NEWEST_SEARCHED: usize = 64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Running {
@@ -297,6 +302,18 @@ impl State {
     /// Newest first.
     pub fn jobs(&self) -> impl Iterator<Item = &Arc<Job>> {
         self.jobs.values().rev()
+    }
+
+    /// Whether a quick job has lately begun and ended beside one that is still running.
+    pub fn has_quick_jobs(&self, wall_ms: u64) -> bool {
+        let Some(oldest) = self.running.keys().next() else { return false };
+        let was_quick = |job: &Arc<Job>| {
+            job.ended_ms.is_some_and(|ended_ms| {
+                ended_ms < job.submitted_ms + ms(timeouts::QUICK_JOB)
+                    && wall_ms < ended_ms + ms(timeouts::QUICK_JOBS_EXPECTED)
+            })
+        };
+        self.jobs().take(NEWEST_SEARCHED).take_while(|job| job.id > *oldest).any(was_quick)
     }
 
     pub fn running_count(&self) -> usize {

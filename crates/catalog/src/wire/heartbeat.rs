@@ -50,6 +50,8 @@ pub(crate) struct HeartbeatReply {
     pub position: Option<Position>,
     /// How long the node is to wait before its next heartbeat.
     pub pause: Duration,
+    /// Whether quick jobs are running beside a long one.
+    pub has_quick_jobs: bool,
 }
 
 /// What a node needs to bring its copy of the list of members up to date.

@@ -229,3 +229,15 @@ fn a_failed_try_is_remembered_with_its_work_unless_it_lacked_room_that_has_come(
     state.pass_hours(24);
     assert_eq!((last(&state), state.tries.len()), (None, 0));
 }
+
+#[test]
+fn a_quick_job_is_told_of_only_beside_an_older_one_and_not_for_long() {
+    let mut state = State::with_nodes(3);
+    state.create("a", &[[1, 2, 3]]);
+    let long = state.start(creation("long", "b")).unwrap();
+    assert!(!state.has_quick_jobs(10));
+    state.create("c", &[[1, 2, 3]]);
+    assert!(state.has_quick_jobs(10) && !state.has_quick_jobs(60_000));
+    state.commit_on(&long, &[[1, 2, 3]]);
+    assert!(!state.has_quick_jobs(10));
+}

@@ -186,6 +186,7 @@ fn other_replies(state: &State) -> Vec<Sample> {
         seats: vec![peer(1)],
         position: seen,
         pause: Duration::from_millis(500),
+        has_quick_jobs: true,
     };
     let verdicts = [
         Verdict::Ended(Box::new(job.as_ref().clone())),
