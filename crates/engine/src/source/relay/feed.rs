@@ -1,8 +1,8 @@
 //! The holder's side of a relay.
 //!
 //! It reads each stretch when any voter first asks for it, and keeps it until all have it. A voter
-//! that is a whole window ahead waits. If the window does not move, the others go on without the
-//! laggard, and each of its stretches is read again.
+//! that is a whole window ahead waits. If the window does not move, or the laggard is slow or silent,
+//! the others go on without it, and each of its stretches is read again.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -11,9 +11,11 @@ use std::{
 
 use bytes::Bytes;
 use futures::{
-    FutureExt,
+    FutureExt, StreamExt,
     future::{RemoteHandle, Shared},
+    stream::FuturesUnordered,
 };
+use halocline_catalog::Member;
 use halocline_core::{NodeId, Result, ShardId};
 use halocline_platform::Account;
 use halocline_store::{Contents, Entry, Reach, Stretch};
@@ -23,6 +25,7 @@ use super::{PATIENCE, Pace, STRETCHES_AHEAD, spawn};
 use crate::{
     local::{LocalNode, Reservation},
     source::stretches::Stretches,
+    timeouts,
     wire::Relayed,
 };
 
@@ -91,8 +94,28 @@ impl Feed {
             if let Some(reading) = reading {
                 return reading.await;
             }
-            has_waited = timeout(PATIENCE, changes.changed()).await.is_err();
+            tokio::select! {
+                biased;
+                change = timeout(PATIENCE, changes.changed()) => has_waited = change.is_err(),
+                Some(keeper) = self.silent_keeper() => {
+                    self.state.send_if_modified(|state| state.laggards.insert(keeper));
+                }
+            }
         }
+    }
+
+    /// The first of the keepers that are waited for to fall silent. None if none is waited for.
+    async fn silent_keeper(&self) -> Option<NodeId> {
+        let (members, me) = (self.local.catalog.members(), self.local.me());
+        let awaited = &self.voters - &self.state.borrow().laggards;
+        let mut silences = FuturesUnordered::new();
+        for Member { peer, .. } in members.iter() {
+            if peer != me && awaited.contains(&peer.id) {
+                let silence = self.local.peers.silence(peer, timeouts::HEDGE_SILENCE);
+                silences.push(silence.map(|()| peer.id));
+            }
+        }
+        silences.next().await
     }
 
     /// A brick's index, if the brick is open.
@@ -117,10 +140,7 @@ impl Feed {
             if has_waited {
                 state.laggards.extend(state.kept[0].left.iter().filter(|&&voter| voter != taker));
             }
-            let is_unwell = |&&voter: &&NodeId| {
-                self.local.peers.is_slow(voter) || self.local.catalog.doubts(voter)
-            };
-            state.laggards.extend(self.voters.iter().filter(is_unwell));
+            state.laggards.extend(self.voters.iter().filter(|&&it| self.local.peers.is_slow(it)));
             let unwanted = state.kept.iter().position(|it| it.left.is_subset(&state.laggards));
             state.kept.remove(unwanted.or(has_waited.then_some(0))?);
         }

@@ -21,12 +21,16 @@ use crate::{SECOND, committed, cumsum, derive, on_reached, play, voters};
 const DISK_TIME: Duration = Duration::from_millis(50);
 
 fn cluster(sharing: Sharing) -> Cluster {
+    Cluster::new(setup(sharing))
+}
+
+fn setup(sharing: Sharing) -> Setup {
     let mut setup =
         Setup { nodes: 12, disk_time: DISK_TIME, dead_after: 600 * SECOND, ..Setup::new(0) };
     let settings = &mut setup.settings;
     (settings.brick_bytes, settings.compress, settings.lines) = (Some(8192), false, 12);
     (settings.striping, settings.sharing) = (Striping::Always, sharing);
-    Cluster::new(setup)
+    setup
 }
 
 /// A striped array, and a holder of some of it that does not keep the catalog.
@@ -92,4 +96,26 @@ fn a_holder_or_a_proxy_may_lose_power_while_it_supplies() {
             boot_all(&cluster);
         });
     }
+}
+
+/// With so little memory, a holder's window is full after a few bricks.
+#[test]
+fn a_holder_does_not_wait_for_a_dead_keeper() {
+    let mut setup = setup(Sharing::Always);
+    (setup.disk_time, setup.settings.memory_bytes) = (Duration::ZERO, 1 << 20);
+    let cluster = Cluster::new(setup);
+    play(&cluster, async |client, _| {
+        let (source, victim) = striped_source(client).await;
+        let doomed = cluster.machines[victim].clone();
+        on_reached(&cluster, move |_, step| {
+            if step == "brick.half_written" && !doomed.is_down() {
+                doomed.crash();
+            }
+        });
+        let (_, job) = derive(client, &source, &cumsum()).await;
+        on_reached(&cluster, |_, _| {});
+        boot_all(&cluster);
+        let millis = job.ended_ms.unwrap() - job.submitted_ms;
+        assert!(millis < 2000, "{millis} ms");
+    });
 }
