@@ -194,6 +194,34 @@ async fn statistics_on_bricks_of_several_tiles() {
 }
 
 #[tokio::test]
+async fn reductions_of_transposed_arrays() {
+    let lab = Lab::start("--nodes 5 --brick-bytes 900").await;
+    each_seed(0..16, async |seed| {
+        let rng = &mut Rng::with_seed(seed);
+        let source = random_source(seed, rng, 2000);
+        let scene = Scene::new(&lab, &format!("in{seed}"), source, Sources::default()).await;
+        let mut dims = scene.source.cells.dims.clone();
+        for fold in ["sum", "mean", "min", "max", "count"] {
+            rng.shuffle(&mut dims);
+            let reduced = Vec::from_iter(dims.iter().filter(|_| rng.bool()));
+            let by = (rng.u8(..3) == 0).then_some("time.month");
+            let steps = json!([
+                {"op": "transpose", "dims": dims},
+                {"op": "isel", "ranges": {&dims[0]: {"start": -rng.i8(1..30), "stop": null}}},
+                {"op": "abs"},
+                {"op": fold, "dims": reduced, "by": by},
+            ]);
+            if scene.expected(&steps).is_ok() {
+                scene.check(&steps).await?;
+            }
+        }
+        scene.purge().await;
+        Ok(())
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn analyses_on_seven_nodes_of_which_two_are_dead() {
     let lab = Lab::start("--nodes 7 --brick-bytes 1500").await;
     lab.kill(&[1, 6]).await;

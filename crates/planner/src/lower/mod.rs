@@ -19,6 +19,7 @@ mod scans;
 mod select;
 mod statistics;
 mod take;
+mod untranspose;
 mod variance;
 mod windows;
 

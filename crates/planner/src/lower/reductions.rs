@@ -27,6 +27,9 @@ impl Lowering<'_> {
             Invalid,
             "only a sum takes min_count"
         );
+        if let Some(result) = self.reduce_untransposed(&value, fold, totals)? {
+            return Ok(result);
+        }
         let (cells, min_count) = (value.operator, totals.min_count.unwrap_or(1));
         let mut result =
             self.reduce_with(value, &totals.dims, totals.by.as_deref(), |frame, axes| {

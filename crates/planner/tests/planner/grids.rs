@@ -61,3 +61,16 @@ fn a_brick_takes_a_bounded_part_of_a_long_archive() {
         );
     }
 }
+
+#[test]
+fn only_the_totals_of_a_transposed_array_move() {
+    let sources = [array("sst", DType::Float32, &[("time", 14_610), ("lat", 720), ("lon", 1440)])];
+    let is_in_place = |dims: Value| {
+        let turn = json!({"op": "transpose", "dims": ["lon", "lat", "time"]});
+        let steps = json!([turn, {"op": "abs"}, {"op": "mean", "dims": dims}]);
+        planned(&sources, &steps).unwrap().formulas[0].layout.is_none()
+    };
+    assert!(is_in_place(json!(["time"])));
+    // These would be added in another order.
+    assert!(!is_in_place(json!(["lat", "lon"])));
+}
