@@ -129,8 +129,13 @@ impl Tables {
         let name = Digest::of_value(&(shard, brick, &part, &numbers));
         let brick = Named::InManifest { manifest, brick };
         if replicas.contains(local.me())
-            && let Some(brick) = source.open_if_sound_here(brick).await
+            && let Some(mut brick) = source.open_if_sound_here(brick).await
         {
+            // Any other stage's tables are operands, which many bricks take and so find cached.
+            if self.plan.formula().layout.is_some() {
+                let positions = tiling.positions().points_along(layout.time_axis);
+                brick.read_ahead(&mut positions.filter(|it| taken.meets(&tiling.tile(it))));
+            }
             return Ok(TablePart { tiling, tiles: Box::new(brick) });
         }
         let all = Run { brick, dtype, part: tiling.clone(), tiles: numbers.clone() };
