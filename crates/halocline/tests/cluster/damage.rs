@@ -100,6 +100,22 @@ async fn a_climatology_goes_round_damaged_copies_of_its_columns() {
     lab.check_copies(&scene.check(&heat()).await.unwrap()).await;
 }
 
+#[tokio::test]
+async fn a_move_goes_round_damaged_tiles_that_other_nodes_send() {
+    let lab = Lab::start(&format!("--nodes 5 {SMALL_BRICKS}")).await;
+    let sea = lab.put("sea", sea(1)).await;
+    for path in [1, 4].into_iter().flat_map(|node| lab.files(node)) {
+        // A brick's name has three parts. Its first tile is damaged, and its index stays sound.
+        if path.file_name().unwrap().to_str().unwrap().split('-').count() == 3 {
+            let mut bytes = fs::read(&path).unwrap();
+            bytes[9] ^= 1;
+            fs::write(path, bytes).unwrap();
+        }
+    }
+    let steps = json!([{"op": "transpose", "dims": ["lon", "lat", "time"]}]);
+    lab.check_copies(&lab.compute(&sea, &steps, "out").await).await;
+}
+
 /// Runs a job, and harms each file of its output on some nodes.
 async fn spoil_output(lab: &Lab, sea: &Stored, steps: &Value, nodes: &[usize], harm: fn(&Path)) {
     let files = || Vec::from_iter(nodes.iter().flat_map(|&node| lab.files(node)));
