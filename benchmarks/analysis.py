@@ -35,6 +35,11 @@ def pooled(x: Any) -> Any:
     return windows.groupby("time.dayofyear").quantile(0.9, ["time", "w"])
 
 
+def histogram(x: Any) -> Any:
+    counts = x.groupby_bins(x, np.linspace(12, 18, 25)).count()
+    return counts.rename({counts.dims[0]: "bin"})
+
+
 @cache
 def halving(lats: int) -> xr.Dataset:
     """ESMF's weights for a mean over two cells by two."""
@@ -77,6 +82,7 @@ CASES: dict[str, Callable[[Any], Any]] = {
     "log": lambda x: np.log(x).max("time"),
     "sigma0": lambda x: gsw.sigma0(35, x).max("time"),
     "transpose": lambda x: x.transpose("lon", "lat", "time").max("time"),
+    "roll": lambda x: x.roll(lon=77).max("time"),
     "mask": lambda x: x.sel(time=x.time.dt.month == 1).max("time"),
     "points": lambda x: x.isel(
         lat=xr.Variable("at", range(20)), lon=xr.Variable("at", range(0, 60, 3))
@@ -90,6 +96,7 @@ CASES: dict[str, Callable[[Any], Any]] = {
     "idxmax": lambda x: x.idxmax("lat"),
     "polyfit": lambda x: x.polyfit("time", 1).polyfit_coefficients,
     "regions": lambda x: x.groupby((x.lat // 9 * 99 + x.lon // 30).rename("region")).mean(),
+    "histogram": histogram,
     "std": lambda x: x.std("time"),
     "weighted": lambda x: x.weighted(1 + x.lat).std(["lat", "lon"]),
     "cumprod": lambda x: (1 + (x - 15) / 999).cumprod("time").where(x.notnull()).max("time"),
