@@ -102,8 +102,8 @@ impl Source {
         self.own_or_sent(async { self.local.catalog.unless_stalled(own).await? }, sent).await
     }
 
-    /// Has a peer send a run. Whoever decodes its tiles must check their hashes.
-    pub async fn fetch(&self, run: &Run, must_check: bool) -> Result<Vec<StoredTile>> {
+    /// Has a peer send a run.
+    pub(super) async fn fetch(&self, run: &Run, must_check: bool) -> Result<Vec<StoredTile>> {
         let call = self.call_for(run, must_check);
         let wanted = run.clone();
         let sent = self.ask_or_rebuild(&call, |it, of| it.tiles(of, wanted)).await?;

@@ -3,13 +3,9 @@
 //! A table's tiles are read from this node's disk if they are there. Others are fetched before the
 //! pass, once for all of this node's bricks that take them, and stay compressed until they are needed.
 
-use std::{
-    ops::Range,
-    sync::Arc,
-    task::{self, Poll, ready},
-};
+use std::{ops::Range, sync::Arc, task::Poll};
 
-use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use halocline_core::{
     BrickId, Choice, DType, Digest, Gather, Index, Region, Result, Table, Taken, Tiling, error,
 };
@@ -27,47 +23,22 @@ use crate::{
 /// Requests that one brick keeps in flight, for each of a table's bricks and over all of them.
 const AT_ONCE: usize = 4;
 
-/// Tiles that another node has sent. Each is checked as it is decoded, and fetched again if it is wrong.
+/// Tiles that another node has sent, in C order.
 struct FetchedTiles {
-    source: Source,
-    run: Run,
-    /// In the run's order.
+    dtype: DType,
+    positions: Region,
+    /// The place of each among the `positions`.
+    numbers: Vec<u64>,
     tiles: Arc<[StoredTile]>,
-    /// The place of one that was wrong, and a run of it alone that will have been checked.
-    mending: Option<(usize, BoxFuture<'static, Result<Vec<StoredTile>>>)>,
-    last_mended: Option<usize>,
 }
 
 impl TileSource for FetchedTiles {
-    fn poll_ready(&mut self, context: &mut task::Context) -> Poll<Result<()>> {
-        if let Some((place, fetching)) = &mut self.mending {
-            let (place, sent) = (*place, ready!(fetching.poll_unpin(context)));
-            (self.mending, self.last_mended) = (None, Some(place));
-            Arc::make_mut(&mut self.tiles)[place] = sent?.remove(0);
-        }
-        Poll::Ready(Ok(()))
-    }
-
     fn read(&mut self, position: &[u64], part: &Region, cells: &mut Buffer) -> Poll<Result<()>> {
-        if self.mending.is_some() {
-            return Poll::Pending;
-        }
-        let (number, dtype) = (self.run.part.positions().place(position), self.run.dtype);
-        let place =
-            self.run.tiles.binary_search(&number).expect("each tile that is taken was fetched");
-        let tile = &self.tiles[place];
-        if let Err(cause) = tile.cells.unpack(dtype, &tile.region, cells) {
-            if self.last_mended == Some(place) {
-                return Poll::Ready(Err(cause));
-            }
-            let (source, run) =
-                (self.source.clone(), Run { tiles: vec![number], ..self.run.clone() });
-            let fetching = async move { source.read_checked(&run, |_, _| true).await };
-            self.mending = Some((place, fetching.boxed()));
-            return Poll::Pending;
-        }
+        let place = self.numbers.binary_search(&self.positions.place(position));
+        let tile = &self.tiles[place.expect("each tile that is taken was fetched")];
+        tile.cells.unpack(self.dtype, &tile.region, cells)?;
         if tile.region != *part {
-            *cells = halocline_pass::cut(&tile.region, cells, part, dtype);
+            *cells = halocline_pass::cut(&tile.region, cells, part, self.dtype);
         }
         Poll::Ready(Ok(()))
     }
@@ -167,16 +138,15 @@ impl Tables {
             }
             return Ok(TablePart { tiling, tiles: Box::new(brick) });
         }
-        let all = Run { brick, dtype, part: tiling.clone(), tiles: numbers };
+        let all = Run { brick, dtype, part: tiling.clone(), tiles: numbers.clone() };
         let runs = stream::iter(all.split(run_length(&stored)));
-        let holders = source.clone();
         let fetching = async move {
-            let holders = &holders;
-            let fetch = |run: Run| async move { holders.fetch(&run, false).await };
+            let source = &source;
+            let fetch = |run: Run| async move { source.read_checked(&run, |_, _| true).await };
             runs.map(fetch).buffered(AT_ONCE).try_concat().await
         };
         let tiles = self.answers.table_tiles(name, fetching.boxed()).await?;
-        let tiles = FetchedTiles { source, run: all, tiles, mending: None, last_mended: None };
+        let tiles = FetchedTiles { dtype, positions: tiling.positions(), numbers, tiles };
         Ok(TablePart { tiling, tiles: Box::new(tiles) })
     }
 }
