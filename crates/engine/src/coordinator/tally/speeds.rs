@@ -7,7 +7,8 @@
 //! - its report is overdue, while the others have little to do.
 //!
 //! Its rate or its call must also stand apart from those of the [worst sound node](worst_sound), since
-//! among erratic nodes one is always far behind the median.
+//! among erratic nodes one is always far behind the median. Cores must also be too slow to keep a
+//! usual disk busy, since the median node's may be mostly idle.
 //!
 //! Time spent waiting for other nodes is not counted, so a slow node makes no other look slow. Workers
 //! stop waiting for a slow node at once, since that is cheap and can be undone. Its shards go to
@@ -102,6 +103,8 @@ struct Usual {
     rates: [Option<f64>; Resource::ALL.len()],
     /// The rates of the slowest node that [must be sound](worst_sound).
     low_rates: [Option<f64>; Resource::ALL.len()],
+    /// The rate that cores need, to keep up with the disk.
+    needed_of_cores: Option<f64>,
     long_call: f64,
     longest_wait: f64,
 }
@@ -240,7 +243,11 @@ impl Speeds {
             worst_sound(rates.map(f64::recip)).map(f64::recip)
         });
         let long_call = median(heard().map(|(track, _)| track.long_call))?;
-        Some(Usual { rates, low_rates, long_call, longest_wait })
+        let needed_of_cores = median(heard().filter_map(|(track, Load { disk, cores, .. })| {
+            let rate = track.gauges[Resource::Cores as usize].rate()?;
+            Some(rate * cores.busy.div_duration_f64(disk.busy).min(1.0))
+        }));
+        Some(Usual { rates, low_rates, needed_of_cores, long_call, longest_wait })
     }
 
     /// If more than two are overdue, the delay is a forwarder's, or this node's own.
@@ -342,7 +349,12 @@ impl Track {
             let evidence = (resource.caution() * LEAST_MEMORY).max(usual.longest_wait) / 2.0;
             let rate = gauge.rate_over(evidence)?;
             let bar = (resource.slow_pace() * usual.rates[at]?).min(APART * usual.low_rates[at]?);
-            let (pace, is_under) = (rate / usual.rates[at]?, |bars: f64| rate < bars * bar);
+            let needed = match resource {
+                Resource::Disk => usual.rates[at]?,
+                Resource::Cores => usual.needed_of_cores?,
+            };
+            let bar = bar.min(Resource::Disk.slow_pace() * needed);
+            let (pace, is_under) = (rate / needed, |bars: f64| rate < bars * bar);
             // A disk also moves little if it is asked for little at a time, but its calls are then short.
             let is_underused =
                 matches!(resource, Resource::Disk) && self.long_call <= usual.long_call;
@@ -400,6 +412,32 @@ mod tests {
         }
         assert!(speeds.is_slow(victim));
         is_replaced
+    }
+
+    /// The pace of a node, if it is slow, whose cores do this part of the others' work while they
+    /// are busy. Theirs are busy for a fifth of the time, and their disks for all of it.
+    fn pace_beside_busy_disks(speed: f64) -> Option<u16> {
+        let (start, victim) = (Instant::now(), NodeId(0));
+        let mut speeds = Speeds::new(true, start);
+        for elapsed in (1..200).map(|tick| tick * timeouts::STAFFING_PERIOD) {
+            for node in (0..12).map(NodeId) {
+                let speed = if node == victim { speed } else { 1.0 };
+                let busy = elapsed.mul_f64((0.2 / speed).min(1.0));
+                let bytes = (1e8 * speed * busy.as_secs_f64()) as u64;
+                let cores = Usage { bytes, busy, held_up: busy };
+                let busy = Duration::from_secs_f64(bytes as f64 / 2e7);
+                let disk = Usage { bytes, busy, held_up: elapsed - cores.busy };
+                let load = Load { bricks: 50, cores, disk, ..Load::default() };
+                speeds.note(node, &Report { load, ..Report::default() }, start + elapsed);
+            }
+            speeds.judge(start + elapsed);
+        }
+        speeds.slow_paces().get(&victim).copied()
+    }
+
+    #[test]
+    fn cores_are_slow_only_if_they_cannot_keep_a_disk_busy() {
+        assert_eq!([0.3, 0.17, 0.051].map(pace_beside_busy_disks), [None, None, Some(25)]);
     }
 
     #[test]
