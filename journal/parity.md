@@ -48,7 +48,7 @@ An unoptimised build, at loads of 130 to 270, took from 1.35 to 4.1. In some of 
 3. **Reuse** is built, and [a night costs the last rows](precedents.md).
 4. **Who gets it** is [built, and its price is measured](parity-choice.md).
 5. **Groups are not stored.** They follow from the live nodes, and repair and growth ignore them, so the sets of three nodes whose loss is fatal will accumulate.
-   That needs 24 nodes or more, and three losses at once. A cluster that shrinks below a stripe's width by deaths cannot repair it, and nothing converts it to copies unasked.
+   That needs 24 nodes or more, and three losses at once.
 6. **Memory.** Rows, their inputs and rebuilding have budgets on top of the others, and [a large smoothing can pass `--memory`](parity-speed.md#memory).
 7. **Pictures** are rebuilt while a holder is down, and a node fetches a row's index once for all its readers.
 8. **Speed.** Narrow arrays, summaries of a striped source and kills in mid-job are [still slow](parity-speed.md). Planning ignores slow nodes' paces.

@@ -61,6 +61,8 @@ pub(crate) enum Step {
     Relieve { job: JobId, node: NodeId },
     /// Has an upload wait for its client again, since nobody is finishing it under this fence.
     Reopen { job: JobId, fence: u64 },
+    /// Gives an empty [place](super::places) room for three members, since no node is free to take it.
+    Triple(ReplicaSetId),
 }
 
 impl Step {
@@ -105,6 +107,11 @@ impl State {
                 {
                     self.set_replica_state(set, from, ReplicaState::Former);
                     self.set_replica_state(set, to, ReplicaState::Filling);
+                }
+            }
+            Step::Triple(set) => {
+                if self.needs_tripling(set) {
+                    self.replica_set_mut(set).is_tripled = true;
                 }
             }
             Step::Unpin(job) => self.unpin(job),

@@ -4,6 +4,9 @@
 //! node's state, its bytes and its garbage belong to a place, and a node that has left one place keeps
 //! those files even if it is given another. Three copies are the case of one place with three members.
 //!
+//! A place that has lost its member is *tripled* if every other node has a place already. It then has
+//! three members like any set, which may have other places too, since no two losses can take it away.
+//!
 //! Stripes on the same nodes share their sets. Only a version knows which of its shards are parity.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,14 +21,14 @@ impl ReplicaSetRecord {
         !self.stripe.is_empty()
     }
 
-    /// The members that it should have, in a cluster that keeps so many copies.
-    pub(super) fn size(&self, copies: u32) -> u32 {
-        if self.is_striped() { 1 } else { copies }
+    /// Whether it is a place that needs a node of its own.
+    pub(super) fn is_single(&self) -> bool {
+        self.is_striped() && !self.is_tripled
     }
 
-    /// How many members, of all its places, can give every shard.
-    pub(super) fn enough(&self) -> usize {
-        self.stripe.len().saturating_sub(Stripe::PARITIES).max(1)
+    /// The members that it should have, in a cluster that keeps so many copies.
+    pub(super) fn size(&self, copies: u32) -> u32 {
+        if self.is_single() { 1 } else { copies }
     }
 }
 
@@ -39,19 +42,45 @@ impl State {
         stripe.chain((!set.is_striped()).then_some(set))
     }
 
-    /// The settled members of all a set's places.
-    pub(super) fn settled<'a>(&'a self, set: &'a ReplicaSetRecord) -> impl Iterator<Item = NodeId> {
-        self.places(set).flat_map(|place| place.with(ReplicaState::Settled))
+    /// The sets whose members must be kept apart from a set's, among which is that set.
+    pub(super) fn kept_apart<'a>(
+        &'a self,
+        set: &'a ReplicaSetRecord,
+    ) -> impl Iterator<Item = &'a ReplicaSetRecord> + Clone {
+        let singles = self.places(set).filter(|place| set.is_single() && place.is_single());
+        singles.chain((!set.is_single()).then_some(set))
     }
 
-    /// The fewest further losses that would lose a set's shards, if only some nodes count.
+    /// The settled members of those sets.
+    pub(super) fn settled<'a>(&'a self, set: &'a ReplicaSetRecord) -> impl Iterator<Item = NodeId> {
+        self.kept_apart(set).flat_map(|place| place.with(ReplicaState::Settled))
+    }
+
+    /// How many of those members can give every shard, with the help of any tripled places.
+    pub(super) fn enough(&self, set: &ReplicaSetRecord) -> usize {
+        self.kept_apart(set).count().saturating_sub(if set.is_single() {
+            Stripe::PARITIES
+        } else {
+            0
+        })
+    }
+
+    /// The fewest further losses that would lose a set's shards, if only some nodes count. Where
+    /// places are tripled, it may take more.
     pub(super) fn safe_copies_among(
         &self,
         set: &ReplicaSetRecord,
         counts: impl Fn(&NodeId) -> bool,
     ) -> u32 {
-        let own = set.with(ReplicaState::Settled).filter(&counts).count();
-        own.max((self.settled(set).filter(counts).count() + 1).saturating_sub(set.enough())) as u32
+        let copies = |it: &ReplicaSetRecord| it.with(ReplicaState::Settled).filter(&counts).count();
+        // Fewer losses than this take away only so many single places, and the tripled ones that are short.
+        let outlasts_fewer_than = |&losses: &usize| {
+            let may_go =
+                |it: &&ReplicaSetRecord| copies(it) < if it.is_single() { 1 } else { losses };
+            set.is_striped()
+                && self.places(set).filter(may_go).count() + losses <= Stripe::PARITIES + 1
+        };
+        copies(set).max((1..=Stripe::PARITIES + 1).rfind(outlasts_fewer_than).unwrap_or(0)) as u32
     }
 
     /// The same, leaving out these nodes.
@@ -59,16 +88,25 @@ impl State {
         self.safe_copies_among(set, |node| !lost.contains(node))
     }
 
-    /// Whether a node has another place in a set's stripe, or is about to.
+    /// Whether a set is a single place, and a node has another in its stripe, or is about to.
     pub(super) fn has_other_place(&self, id: ReplicaSetId, node: NodeId) -> bool {
         let others = self.sets[&id].stripe.iter().filter(|&&other| other != id);
+        let others =
+            others.filter(|other| self.sets[&id].is_single() && self.sets[other].is_single());
         let mut states = others.filter_map(|other| self.sets[other].replicas.get(&node));
         states.any(|&state| state != ReplicaState::Former)
     }
 
+    /// Whether a set is an empty place that no node is free to take.
+    pub(super) fn needs_tripling(&self, id: ReplicaSetId) -> bool {
+        self.sets.get(&id).is_some_and(|set| set.is_single() && set.vacancies(self.copies) > 0)
+            && self.active_nodes().all(|(node, _)| self.has_other_place(id, node))
+    }
+
     /// The nodes that the widest stripe needs.
     pub(super) fn widest_stripe(&self) -> usize {
-        self.sets.values().map(|set| set.stripe.len()).max().unwrap_or(0)
+        let singles = self.sets.values().filter(|set| set.is_single());
+        singles.map(|set| self.kept_apart(set).count()).max().unwrap_or(0)
     }
 
     /// Whether a new stripe has a place on a draining node, and more places than there will be nodes.
@@ -138,7 +176,8 @@ impl State {
     fn places_on(&mut self, nodes: &BTreeSet<NodeId>) -> Vec<ReplicaSetId> {
         let first = nodes.first().expect("a stripe has places");
         let is_it = |set: &&ReplicaSetRecord| {
-            let staying = self.places(set).filter(|place| place.leaving.is_none());
+            let staying =
+                self.places(set).filter(|place| place.leaving.is_none() && place.is_single());
             set.stripe.len() == nodes.len()
                 && *nodes == staying.flat_map(ReplicaSetRecord::members).collect()
         };

@@ -29,13 +29,13 @@ impl State {
     ) -> impl Iterator<Item = (ReplicaSetId, &'a ReplicaSetRecord)> {
         let sets = self.sets.iter().take_while(|_| !racks.is_empty());
         sets.map(|(&id, set)| (id, set.as_ref())).filter(|(_, set)| {
-            let nodes = || self.places(set).flat_map(ReplicaSetRecord::destination);
-            let crowds = |node| racks.crowds_set(set.is_striped(), node, nodes());
+            let nodes = || self.kept_apart(set).flat_map(ReplicaSetRecord::destination);
+            let crowds = |node| racks.crowds_set(set.is_single(), node, nodes());
             // The limit for copies can always be met, and the one for stripes may not.
             let has_room = |node| !crowds(node) && nodes().all(|other| other != node);
             set.target.is_none()
                 && set.destination().any(crowds)
-                && (!set.is_striped() || self.staying().any(has_room))
+                && (!set.is_single() || self.staying().any(has_room))
         })
     }
 
@@ -49,7 +49,7 @@ impl State {
         let lost = self.as_good_as_lost(down);
         self.sets.values().filter(|set| !set.shards.is_empty()).all(|set| {
             let safe = Vec::from_iter(self.settled(set).filter(|node| !lost.contains(node)));
-            safe.len() >= self.most_together(domain, &safe) + set.enough()
+            safe.len() >= self.most_together(domain, &safe) + self.enough(set)
         })
     }
 
@@ -68,7 +68,7 @@ impl State {
             return None;
         }
         let most_together = |nodes: Vec<NodeId>| self.most_together(domain, &nodes) as u32;
-        let members = |set| self.places(set).flat_map(ReplicaSetRecord::members).collect();
+        let members = |set| self.kept_apart(set).flat_map(ReplicaSetRecord::members).collect();
         let sets = self.sets.values().filter(|set| !set.shards.is_empty());
         let copies = sets.map(|set| most_together(members(set)));
         Some(Spread {

@@ -46,9 +46,9 @@ impl State {
         racks: &Racks,
     ) -> Option<Step> {
         let record = self.sets.get(&set).filter(|it| it.target.is_none())?;
-        let members = || self.places(record).flat_map(ReplicaSetRecord::destination);
+        let members = || self.kept_apart(record).flat_map(ReplicaSetRecord::destination);
         let makes_room = |from: &NodeId| {
-            !racks.crowds_set(record.is_striped(), to, members().filter(|it| it != from))
+            !racks.crowds_set(record.is_single(), to, members().filter(|it| it != from))
         };
         // An empty place goes to a former member by the usual repair.
         let successors = record.members().filter(|_| record.vacancies(self.copies) == 0);

@@ -40,6 +40,9 @@ pub(crate) struct ReplicaSetRecord {
     /// If it is a [place](super::places) of a stripe, all that stripe's places.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) stripe: Vec<ReplicaSetId>,
+    /// Whether it is a place that has three members, since no node was free for it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) is_tripled: bool,
 }
 
 impl ReplicaSetRecord {
@@ -113,7 +116,7 @@ impl State {
     pub(super) fn target_on(&mut self, nodes: &BTreeSet<NodeId>) -> ReplicaSetId {
         let first = nodes.first().expect("there is at least one copy");
         let is_it = |set: &ReplicaSetRecord| {
-            set.target.is_none() && set.members().eq(nodes.iter().copied())
+            set.target.is_none() && !set.is_striped() && set.members().eq(nodes.iter().copied())
         };
         let known = self.nodes[first].sets.iter().copied().find(|id| is_it(&self.sets[id]));
         known.unwrap_or_else(|| self.create_set(nodes, None))

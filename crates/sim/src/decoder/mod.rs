@@ -29,7 +29,11 @@ pub async fn decode_stripes(client: &Client<'_>) -> usize {
         };
         let Some(located) = locate().await else { continue };
         for stripe in &located.stripes {
-            match check_stripe(client.cluster, cells, &located, stripe) {
+            let copies =
+                stripe.shards().map(|it| located.placement.replicas(it).len()).fold(1, usize::max);
+            match (0..copies)
+                .try_for_each(|it| check_stripe(client.cluster, cells, &located, stripe, it))
+            {
                 Ok(()) => stripes += 1,
                 // A version that is still there now was there when the disks were read.
                 Err(fault) => assert!(locate().await.is_none(), "{cells:?}, {stripe:?}: {fault}"),
@@ -39,12 +43,21 @@ pub async fn decode_stripes(client: &Client<'_>) -> usize {
     stripes
 }
 
-fn check_stripe(cluster: &Cluster, cells: StageId, at: &Located, stripe: &Stripe) -> Result<()> {
+/// `copy` says which to take of a place that has three.
+fn check_stripe(
+    cluster: &Cluster,
+    cells: StageId,
+    at: &Located,
+    stripe: &Stripe,
+    copy: usize,
+) -> Result<()> {
     let (members, mut nodes) = (stripe.members.len(), BTreeSet::new());
     let mut rows = BTreeMap::<usize, Vec<Option<Brick>>>::new();
     for (place, shard) in stripe.shards().enumerate() {
-        let node = cluster.node_at(&at.placement.replicas(shard)[0].addr);
-        ensure!(nodes.insert(node), Corrupt, "node {node} has two places");
+        let replicas = at.placement.replicas(shard);
+        let is_tripled = replicas.len() == 3;
+        let node = cluster.node_at(&replicas[if is_tripled { copy } else { 0 }].addr);
+        ensure!(is_tripled || nodes.insert(node), Corrupt, "node {node} has two places");
         let path = format!("shards/{}.{}.{shard}", cells.job, cells.index);
         let folder = read_folder(&cluster.machines[node], &path)?;
         let unreadable = || error!(Corrupt, "{path} on node {node} cannot be read");

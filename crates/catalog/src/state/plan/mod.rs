@@ -160,6 +160,8 @@ impl<'a> Planner<'a> {
             });
             if let Some(to) = to {
                 self.assign(id, None, to);
+            } else if state.needs_tripling(id) {
+                self.steps.push(Step::Triple(id));
             }
         }
     }
@@ -235,9 +237,9 @@ impl<'a> Planner<'a> {
             if set.stripe.iter().any(|place| self.gains.contains_key(place)) {
                 continue;
             }
-            let members = || state.places(set).flat_map(ReplicaSetRecord::members);
+            let members = || state.kept_apart(set).flat_map(ReplicaSetRecord::members);
             let surplus =
-                set.members().filter(|&it| racks.crowds_set(set.is_striped(), it, members()));
+                set.members().filter(|&it| racks.crowds_set(set.is_single(), it, members()));
             let loads = self.loads();
             let from = surplus.max_by(|&a, &b| loads.bytes(a).total_cmp(&loads.bytes(b)));
             let to = self.cheapest(id, from, |node, queue, crowds| {
@@ -263,21 +265,24 @@ impl<'a> Planner<'a> {
         Some((off_target.min_by_key(|&node| !self.racks.are_together(node, to))?, to))
     }
 
-    /// The members of a replica set's places, and those that are about to be.
+    /// The members of a set and of the places that are kept apart from it, and those that are about to be.
     fn members(&self, id: ReplicaSetId) -> impl Iterator<Item = NodeId> {
         let set = &self.state.sets[&id];
-        let ids = set.stripe.iter().copied().filter(move |&place| place != id).chain([id]);
+        let is_rival = move |it: &ReplicaSetId| {
+            *it != id && set.is_single() && self.state.sets[it].is_single()
+        };
+        let ids = set.stripe.iter().copied().filter(is_rival).chain([id]);
         let gains = ids.filter_map(|place| self.gains.get(&place)).flatten().copied();
-        let places = self.state.places(set);
+        let places = self.state.kept_apart(set);
         places.flat_map(|it| it.members().chain(it.with(ReplicaState::Arriving))).chain(gains)
     }
 
     /// Whether a node would be one too many for its rack, in the place that `from` has.
     fn crowds(&self, id: ReplicaSetId, from: Option<NodeId>, to: NodeId) -> bool {
         let set = &self.state.sets[&id];
-        let leaving = || self.state.places(set).filter_map(|place| place.leaving).chain(from);
+        let leaving = || self.state.kept_apart(set).filter_map(|place| place.leaving).chain(from);
         let staying = self.members(id).filter(|&node| leaving().all(|other| other != node));
-        self.racks.crowds_set(set.is_striped(), to, staying)
+        self.racks.crowds_set(set.is_single(), to, staying)
     }
 
     fn is_healthy(&self, set: &ReplicaSetRecord) -> bool {

@@ -1,13 +1,13 @@
 //! Stripes: their commits, their margins, and who may take which place.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use halocline_core::{ErrorKind, NodeId, Result, Stripe};
 
 use super::{State, kind, plans::cluster};
 use crate::{
-    DesiredState, Inquiry, Outcome, ReplicaSetId, Verdict, Version,
-    state::Step,
+    DesiredState, Inquiry, Outcome, ReplicaSetId, ReplicaState, Verdict, Version,
+    state::{Step, sets::ReplicaSetRecord},
     tests::fixtures::{commit, committed, creation, derivation},
 };
 
@@ -130,4 +130,39 @@ fn copies_that_are_made_from_a_stripe_stay_where_they_are() {
     let job = state.start(derivation("b", &source, "b")).unwrap();
     committed(state.commit_on(&job, &[[1, 2, 4]]));
     assert_eq!(state.settle(&[]), []);
+}
+
+/// Whether some place's shards could not be had without these nodes.
+fn loses_data(state: &State, down: &BTreeSet<NodeId>) -> bool {
+    let is_gone =
+        |set: &&Arc<ReplicaSetRecord>| set.with(ReplicaState::Settled).all(|it| down.contains(&it));
+    state.sets.values().filter(is_gone).count() > Stripe::PARITIES
+}
+
+/// Checks the margin that is claimed against every pair of further losses.
+fn assert_margin_holds(state: &State) {
+    state.assert_invariants();
+    let (_, safe) = state.backlog(&ids(&[]));
+    for down in (1..=8).flat_map(|first| (1..=first).map(move |second| ids(&[first, second]))) {
+        assert!(down.len() >= safe as usize || !loses_data(state, &down), "{safe}, {down:?}");
+        assert_eq!(state.backlog(&down).1 == 0, loses_data(state, &down), "{down:?}");
+    }
+}
+
+#[test]
+fn a_place_that_no_node_is_free_for_gets_three_members() {
+    let mut state = cluster(8);
+    let version = state.stripe("a", &[1, 2, 3, 4, 5, 6, 7, 8]);
+    for losses in 1..=5 {
+        state.lose(9 - losses);
+        state.settle_watching(&[], assert_margin_holds);
+        let (backlog, safe) = state.backlog(&ids(&[]));
+        assert_eq!((backlog.is_clear, safe), (true, 3));
+        let members = state.sets.values().map(|set| set.members().count() as u64);
+        assert_eq!(members.sum::<u64>(), 8 + 2 * losses);
+    }
+    // Copies on the same three nodes do not join a tripled place.
+    let job = state.start(derivation("b", &version, "b")).unwrap();
+    committed(state.commit_on(&job, &[[1, 2, 3]]));
+    assert_eq!(state.replica_set_count(), 9);
 }

@@ -232,6 +232,7 @@ impl History {
             Step::Recruit { shard: version.cells.shard(0), to: four },
             Step::Relieve { job: halocline_core::JobId(1), node: one },
             Step::Reopen { job: halocline_core::JobId(1), fence: 2 },
+            Step::Triple(set),
             Step::Reinstate { set, epoch: 0, from: one, to: four },
         ]));
         self.run(change::Filled { node: six, sets: vec![(set, 2)] });

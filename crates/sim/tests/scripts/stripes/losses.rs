@@ -8,13 +8,13 @@ use std::{
     },
 };
 
-use halocline_catalog::{DesiredState, Version};
+use halocline_catalog::{Attempts, DesiredState, Version};
 use halocline_engine::Striping;
-use halocline_platform::sim::Machine;
+use halocline_platform::sim::{Machine, NetFaults};
 use halocline_sim::{Client, Cluster, Setup, decode_stripes, repaired, settled};
 
 use super::{boot_all, locate, striped, striping};
-use crate::{SECOND, committed, cumsum, on_reached, play, rot::status};
+use crate::{SECOND, chain, committed, cumsum, derive, on_reached, play, rot::status};
 
 /// Its stripes have six places.
 fn eight_nodes() -> Cluster {
@@ -112,17 +112,25 @@ fn drains_that_are_accepted_during_a_job_all_end() {
 }
 
 #[test]
-fn a_stripe_with_too_few_nodes_says_so_and_is_mended_once_one_is_added() {
+fn a_stripe_with_too_few_nodes_comes_to_survive_every_pair_again() {
     let cluster = eight_nodes();
     play(&cluster, async |client, source| {
         let (output, _, nodes) = striped(client, &source).await;
         assert_eq!(nodes.len(), 6);
-        for (node, margin) in [(7, 2), (6, 2), (5, 1)] {
+        for node in [7, 6, 5] {
             cluster.machines[node].power_cut();
             cluster.machines[node].drive().erase();
             cluster.sleep(60 * SECOND).await;
-            assert_eq!(status(&cluster).await.data_losses_tolerable, margin);
+            assert_eq!(status(&cluster).await.data_losses_tolerable, 2);
             client.read(&output, &output.schema.region).await;
+        }
+        for pair in pairs(&[0, 1, 2, 3, 4]) {
+            erase(&cluster, pair);
+            client.read(&output, &output.schema.region).await;
+            pair.into_iter().for_each(|node| cluster.boot(node));
+            cluster.sleep(60 * SECOND).await;
+            assert_eq!(status(&cluster).await.data_losses_tolerable, 2, "{pair:?}");
+            assert!(decode_stripes(client).await > 0);
         }
         cluster.boot(7);
         cluster.sleep(60 * SECOND).await;
