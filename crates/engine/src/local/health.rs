@@ -94,6 +94,10 @@ impl PeerHealth {
         contact.silent_since = None;
     }
 
+    pub fn was_heard_after(&self, peer: NodeId, time: Instant) -> bool {
+        self.contact(peer).heard > Some(time)
+    }
+
     /// True if that is news.
     pub fn note_slow(&mut self, peer: NodeId) -> bool {
         let is_news = !self.is_slow(peer);

@@ -22,6 +22,9 @@ use crate::{
 /// How often a call is sent to a live peer that leaves it unanswered. One that
 /// [awaits work](Message::awaits_work) has no such limit.
 const SENDS: usize = 7;
+/// How often a call is sent again because the network has failed it, although its peer is heard.
+/// A striped shard has no other holder to ask, so one lost message would fail a whole task.
+const LOSSES: usize = 3;
 
 #[derive(Clone)]
 pub struct Peers {
@@ -74,6 +77,17 @@ impl Peers {
         call: C,
         account: Option<&Account>,
     ) -> Result<C::Reply> {
+        self.deliver(channel, peer, call, account).await?
+    }
+
+    /// The outer error is the network's, and the inner is the peer's answer.
+    async fn deliver<C: Call>(
+        &self,
+        channel: Channel,
+        peer: &Peer,
+        call: C,
+        account: Option<&Account>,
+    ) -> Result<Result<C::Reply>> {
         let to = self.catalog.call_sign(peer.id);
         let request = Bytes::from(postcard::to_stdvec(&(to, Into::<Message>::into(call)))?);
         let sent = request.len();
@@ -85,8 +99,10 @@ impl Peers {
                 account.add(counter, bytes.len() as u64);
             }
         }
-        let reply = postcard::from_bytes::<Result<C::Reply>>(&bytes)??;
-        self.health.lock().note_heard(peer.id);
+        let reply = postcard::from_bytes::<Result<C::Reply>>(&bytes)?;
+        if reply.is_ok() {
+            self.health.lock().note_heard(peer.id);
+        }
         Ok(reply)
     }
 
@@ -133,11 +149,19 @@ impl Peers {
         let resending = async {
             let is_patient = Into::<Message>::into(call.clone()).awaits_work();
             let (mut sent, mut interval) = (FuturesUnordered::new(), timeouts::RESEND_AFTER);
+            let mut losses = 0..LOSSES;
             while is_patient || sent.len() < SENDS {
-                sent.push(self.send(peer, call.clone(), account));
+                let (delivery, at) =
+                    (self.deliver(C::CHANNEL, peer, call.clone(), account), Instant::now());
+                sent.push(delivery.map(move |reply| (reply, at)));
                 tokio::select! {
                     biased;
-                    Some(reply) = sent.next() => return reply,
+                    Some((reply, at)) = sent.next() => {
+                        let was_lost = reply.is_err() && self.health.lock().was_heard_after(peer.id, at);
+                        if !was_lost || losses.next().is_none() {
+                            return reply?;
+                        }
+                    }
                     () = self.wait(interval).then(|()| grace()) => interval *= 2,
                 }
             }

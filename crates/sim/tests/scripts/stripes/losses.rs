@@ -172,3 +172,28 @@ fn versions_go_on_sharing_their_files_after_a_loss_and_a_drain() {
         assert!(after <= before, "{after} bytes against {before}");
     });
 }
+
+/// Each total waits for the last piece's, and each tile has only one holder or must be rebuilt. So
+/// the job needs hundreds of calls in a row.
+#[test]
+fn a_scan_of_a_striped_source_gets_through_lost_messages_in_one_attempt() {
+    for seed in 0..2 {
+        let mut setup = Setup { nodes: 6, dead_after: 3600 * SECOND, ..Setup::new(seed) };
+        (setup.settings.striping, setup.settings.brick_bytes) = (Striping::Always, Some(128));
+        let cluster = Cluster::new(setup);
+        play(&cluster, async |client, source| {
+            let (output, _) = derive(client, &source, &cumsum()).await;
+            assert!(output.striped_bytes > 0);
+            [4, 5].into_iter().for_each(|node| cluster.machines[node].crash());
+            cluster.sleep(10 * SECOND).await;
+            client.entry.set(Some(0));
+            let job = client.derive(&output, &chain(), "c").await.unwrap();
+            cluster.net.set_faults(NetFaults { loss: 0.05, hang: 0.0, ..NetFaults::default() });
+            let job = client.wait(&job).await;
+            assert_eq!((job.fence, job.attempts), (1, Attempts::default()));
+            cluster.net.set_faults(NetFaults::default());
+            committed(client, job).await;
+            boot_all(&cluster);
+        });
+    }
+}
