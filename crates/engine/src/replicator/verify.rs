@@ -141,6 +141,10 @@ impl Replicator {
             found.bricks_lost += bricks - found_sound(&answers) as u64;
         }
         located.stripes.iter().for_each(|stripe| found.add_stripe(stripe, &all, &places));
+        if found.copies_damaged > 0 {
+            // This fails if the version has been purged meanwhile, and so rightly deleted.
+            self.local.catalog.locate(version.cells, Some(Vec::new())).await?;
+        }
         Ok(found)
     }
 

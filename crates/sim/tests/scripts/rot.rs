@@ -3,13 +3,13 @@
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use halocline_catalog::{JobState, Status, Version};
-use halocline_core::StageId;
+use halocline_core::{ErrorKind, StageId};
 use halocline_engine::Verification;
-use halocline_platform::sim::Machine;
+use halocline_platform::sim::{Machine, NetFaults};
 use halocline_sim::{Client, Cluster, Setup, repaired, settled};
 use serde_json::{Value, json};
 
-use crate::{SECOND, committed, cumsum, derive, patience::laborious_in_periods, play};
+use crate::{SECOND, committed, cumsum, derive, patience::laborious_in_periods, play, voters};
 
 /// The brick files that a machine has of a stage.
 pub fn bricks(machine: &Machine, stage: StageId) -> Vec<String> {
@@ -324,5 +324,29 @@ fn a_late_node_reads_its_copies_before_its_successors_delete_theirs() {
         settled(client).await;
         assert!(!bricks(&late[0], source.cells).is_empty(), "it has its places back");
         assert_sound(&cluster, &source).await;
+    });
+}
+
+#[test]
+fn a_version_that_is_purged_while_it_is_verified_is_gone_and_not_damaged() {
+    let cluster = Cluster::new(Setup::new(0));
+    play(&cluster, async |client, source| {
+        let voters = voters(&cluster).await;
+        let (asker, cells) = ((0..7).find(|node| !voters.contains(node)).unwrap(), source.cells);
+        cluster.net.set_faults(NetFaults { delay: SECOND / 10, ..NetFaults::default() });
+        let verifying =
+            cluster.ask(asker, async move |engine| engine.replicator().verify(&source).await);
+        let purging = async {
+            // By now it has found the shards, and has asked about only some of them.
+            cluster.sleep(SECOND * 2 / 5).await;
+            cluster.pause(asker, true);
+            cluster.net.set_faults(NetFaults::default());
+            client.entry.set(Some(voters[0]));
+            client.remove("a", true).await;
+            let has_deleted = |&node: &usize| bricks(&cluster.machines[node], cells).is_empty();
+            cluster.until(|| voters.iter().all(has_deleted)).await;
+            cluster.pause(asker, false);
+        };
+        assert_eq!(tokio::join!(verifying, purging).0.unwrap_err().kind, ErrorKind::Gone);
     });
 }
