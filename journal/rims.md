@@ -97,3 +97,8 @@ That probably explains the 24.4 and the 30.9 too.
 5. **CPU.** In a profile of a smoothing with rims, 16% was copying from the page cache, 15% the kernel, and 13% clearing fresh pages. A pass decodes each halo whole, where it could decode one slice for each tile.
 6. **A slow node is passed over as a keeper and as a witness,** although its stored answer costs far less than the reading that replaces it.
 7. A rim is sized for three copies. Beside fewer, as with parity, it is a larger share of the disks.
+
+## Quotas
+
+Rims were at first not charged, so an archive could take up to 12% more of the disks than its quota showed. The catalog now adds their estimated size, which follows from the layout in integers.
+Exact sizes would have to come back with each receipt, and would differ between replicas and after any repair. Outputs are still not charged: most never get rims, and the job that adds them may be another user's.

@@ -27,6 +27,23 @@ impl RimSide {
 pub struct Rim(pub Vec<RimSide>);
 
 impl Rim {
+    /// Rims add at most this much to all the copies of an array.
+    const MOST_PERCENT: u32 = 12;
+    /// A replica that keeps only hashes adds at most this much to its copy.
+    pub const HASHES_PERCENT: u32 = 2;
+
+    /// The most that the replica which keeps a rim's cells adds to its copy.
+    pub fn keepers_percent(copies: u32) -> u32 {
+        (Self::MOST_PERCENT - Self::HASHES_PERCENT) * copies + Self::HASHES_PERCENT
+    }
+
+    /// The rim that is stored with each of an array's bricks. None if it is too thick to be worth that.
+    pub fn stored(layout: &Layout, copies: u32) -> Option<Self> {
+        const PERCENT: u64 = 1 << 32;
+        let (rim, most) = (Self::of(layout), u64::from(Self::keepers_percent(copies)) * PERCENT);
+        (!rim.0.is_empty() && rim.bytes(layout, 100 * PERCENT) <= most).then_some(rim)
+    }
+
     /// Both ends of the last two axes besides time, which stencils mostly follow. An axis that one
     /// brick spans needs none.
     pub fn of(layout: &Layout) -> Self {
@@ -34,9 +51,9 @@ impl Rim {
         Self(axes.flat_map(|axis| [false, true].map(|is_end| RimSide { axis, is_end })).collect())
     }
 
-    /// Its cells, as a share of a whole brick's.
-    pub fn share(&self, layout: &Layout) -> f64 {
-        self.0.iter().map(|side| 1.0 / layout.cuts[side.axis].brick as f64).sum()
+    /// About what the rims take of bricks of this size.
+    pub fn bytes(&self, layout: &Layout, bricks: u64) -> u64 {
+        self.0.iter().map(|side| bricks / layout.cuts[side.axis].brick).sum()
     }
 
     /// A side of a brick on which all of some cells lie.

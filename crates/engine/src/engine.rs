@@ -131,8 +131,7 @@ impl Engine {
 
     /// About what a version's rims take on all disks, once it has them. None if it never will.
     pub fn rim_bytes(&self, version: &Version) -> Option<u64> {
-        let share = self.local.rim_of(&version.layout)?.share(&version.layout);
-        Some((share * version.stored_bytes as f64) as u64)
+        Some(self.local.rim_of(&version.layout)?.bytes(&version.layout, version.stored_bytes))
     }
 
     /// Waits for room for a client's upload or read.

@@ -136,7 +136,8 @@ impl State {
             restored_from: Some(number),
             ..self.record(old).clone()
         };
-        let (restored, charge) = (Some(Arc::new(version.clone())), version.charge());
+        let restored = Some(Arc::new(version.clone()));
+        let charge = self.with_rims(version.charge(), &version.layout, old.is_computed);
         let entry = Entry { restored, charge, superseded_ms: None, ..*old };
 
         // These cells are already charged to the last version that has them, and to the later

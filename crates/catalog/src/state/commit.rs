@@ -73,6 +73,7 @@ impl State {
         self.check_overwrite(submission)?;
         self.check_replacing(submission)?;
         let stored = Sizes::of(shards, stripes, |shard| shard.stored_bytes).charge();
+        let stored = self.with_rims(stored, &submission.layout, self.is_computed(submission));
         let shared = self.overlap(submission, shards, stripes).map_or(0, |(_, bytes)| bytes);
         self.check_growth(submission, stored - shared)
     }
@@ -93,7 +94,8 @@ impl State {
             None => self.current(&job.output)?,
         };
         let linked = Sizes::of(shards, stripes, |shard| shard.shared_bytes.min(shard.stored_bytes));
-        Some((number, entry.charge.min(linked.charge())))
+        let linked = self.with_rims(linked.charge(), &job.layout, self.is_computed(job));
+        Some((number, entry.charge.min(linked)))
     }
 
     /// Refuses a job that reads the name it writes, if another version has been committed
@@ -149,7 +151,8 @@ impl State {
             Some(revival) => revival.record(version),
             None => version,
         };
-        let (charge, is_computed) = (version.charge(), self.is_computed(submission));
+        let is_computed = self.is_computed(submission);
+        let charge = self.with_rims(version.charge(), &version.layout, is_computed);
         let entry = Entry { cells, restored: None, charge, is_computed, superseded_ms: None };
         let expires_ms = self.deadline_of(submission);
         if let Some((number, bytes)) = self.overlap(submission, shards, &stripes) {

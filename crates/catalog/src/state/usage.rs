@@ -5,13 +5,16 @@ use std::{
     ops::Bound::{Excluded, Unbounded},
 };
 
-use halocline_core::Result;
+use halocline_core::{Layout, Result, Rim};
 
 use super::{
     State,
     names::{Name, missing},
 };
 use crate::{Account, Disks, NameUsage, Usage, UserUsage};
+
+/// The first [rules](super::RULES) under which rims are charged.
+const RIMS_SINCE_RULES: u32 = 3;
 
 /// What one name adds to the accounts and to the index of expiries.
 struct EntryInTotals {
@@ -56,6 +59,14 @@ impl Account {
 }
 
 impl State {
+    /// What some bytes of an array are charged. A computed one is written without rims, and
+    /// anybody's job may add them, so its owner does not pay for those.
+    pub(super) fn with_rims(&self, bytes: u64, layout: &Layout, is_computed: bool) -> u64 {
+        let rim = Rim::stored(layout, self.copies)
+            .filter(|_| !is_computed && self.rules >= RIMS_SINCE_RULES);
+        bytes + rim.map_or(0, |rim| rim.bytes(layout, bytes) / u64::from(self.copies))
+    }
+
     /// Every change to a name goes through here, which keeps the accounts and deadlines in step.
     pub(super) fn amend<T>(&mut self, name: &str, change: impl FnOnce(&mut Name) -> T) -> T {
         let record = self.names.entry(name.into()).or_default();

@@ -6,16 +6,14 @@ use halocline_store::RimTerms;
 use super::{LocalNode, Rims};
 use crate::wire::RimOrder;
 
-/// Rims add at most this share to all the copies of an array.
-const MOST_SHARE: f64 = 0.12;
-/// A replica that keeps only hashes adds at most this share to its copy.
-const HASHES_SHARE: f64 = 0.02;
-
 impl LocalNode {
     /// The rim of each of an array's bricks. None if it is too thick to be worth storing.
     pub(crate) fn rim_of(&self, layout: &Layout) -> Option<Rim> {
-        let rim = Rim::of(layout);
-        (!rim.0.is_empty() && rim.share(layout) <= self.rim_allowance(true)).then_some(rim)
+        match self.settings.rims {
+            Rims::Never => None,
+            Rims::WhenThin => Rim::stored(layout, self.catalog.copies()),
+            Rims::Always => Some(Rim::of(layout)).filter(|rim| !rim.0.is_empty()),
+        }
     }
 
     /// What the `members` of a new brick's replica set are to do about its rim. Cells that begin
@@ -42,11 +40,14 @@ impl LocalNode {
     }
 
     fn rim_allowance(&self, is_keeper: bool) -> f64 {
-        let copies = f64::from(self.catalog.copies());
+        let percent = if is_keeper {
+            Rim::keepers_percent(self.catalog.copies())
+        } else {
+            Rim::HASHES_PERCENT
+        };
         match self.settings.rims {
             Rims::Never => 0.0,
-            Rims::WhenThin if is_keeper => MOST_SHARE * copies - HASHES_SHARE * (copies - 1.0),
-            Rims::WhenThin => HASHES_SHARE,
+            Rims::WhenThin => f64::from(percent) / 100.0,
             Rims::Always => f64::INFINITY,
         }
     }

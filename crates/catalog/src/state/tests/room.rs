@@ -1,6 +1,8 @@
 //! Accounts, quotas and the disks. A job of the fixtures writes 400 bytes a stage, uncompressed.
 
-use halocline_core::{BrickId, ErrorKind::*, Op, Program, Region, Result, unnamed};
+use halocline_core::{
+    BrickId, DType, ErrorKind::*, Layout, Op, Program, Region, Result, Schema, unnamed,
+};
 
 use super::{Applied, State, by, failure, kind};
 use crate::{
@@ -235,4 +237,24 @@ fn open_uploads_share_a_quota_by_their_true_sizes_and_a_repeated_part_counts_onc
         state.run(change::CountPart { job, part: BrickId(0), bytes: 201 }).unwrap();
     }
     assert_eq!(state.reserved_by("ann"), 201);
+}
+
+#[test]
+fn an_archive_is_charged_a_third_of_its_rims_if_they_are_thin_enough_to_be_stored() {
+    for (side, rims) in [(20, 1000), (4, 0)] {
+        let dims = ["time", "y"].map(String::from).into();
+        let schema = Schema::new(dims, DType::Float32, &[16, 100], vec![16, side]).unwrap();
+        let (mut state, layout) = (State::with_users(), Layout::choose(&schema, 64 * side, 1));
+        assert_eq!(layout.cuts[1].brick, side);
+        let mut write = |job: Submission, shared| {
+            let job = state.start(Submission { layout: layout.clone(), ..job }).unwrap();
+            (committed(state.commit_sized(&job, 30_000, shared)), state.account("ann").bytes)
+        };
+        let (first, bytes) = write(creation("a", "a"), 0);
+        assert_eq!(bytes, 30_000 + rims);
+        assert_eq!(write(derivation("b", &first, "b"), 0).1, 60_000 + rims);
+        assert_eq!(write(edit("c", &first), 27_000).1, 63_000 + rims * 11 / 10);
+        state.bring_back("a", Some(1)).unwrap();
+        assert_eq!(state.account("ann").bytes, 63_000 + rims * 11 / 10);
+    }
 }
