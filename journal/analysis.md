@@ -3,7 +3,7 @@
 **Problem.** Of 30 public workflows in ocean and climate science, 10 ran wholly on the cluster. The rest lacked functions such as seawater's density, any way to move
 cells (lists, interpolation, a map times a series), or anything that needs a whole axis (quantiles, fits, the place of an extreme), or needed a job for each region or bin.
 
-Only the chosen designs were built.
+Except where a commit is named, only the chosen designs were kept.
 
 ## Functions by name
 
@@ -46,7 +46,7 @@ it is `cummax`, a `shift` and an `ffill`.
 ## Regridding by weights
 
 The matrix is a stored array that lies on the source's map, in as many layers as its entries fill, and `regrid` is a function of lines with four inputs. So it needed no engine code, and has the
-quorum, reuse and fault tests of any other stage. The price is that each map gathers the matrix again. Lists in the job would avoid that, but one-degree bilinear weights alone are past its 4 MiB.
+quorum, reuse and fault tests of any other stage. The price is that each brick gathers the matrix again. Lists in the job would avoid that, but one-degree bilinear weights alone are past its 4 MiB.
 
 A line has at most 65,536 results, since they are one stored tile. Raising that for `regrid` passed a test of 90,000 cells, and then overran the store's buffer at a million. So a larger grid is cut into bands, which
 are one more dimension of the matrix. Each band takes the whole source, which is wasteful between two large grids.
@@ -113,16 +113,64 @@ So twice Dask's speed is reached in about five cases of 16, and six are slower t
 from 2.85, 3.36 and 2.86 s to 2.61, 2.20 and 2.29 s, cached and in a debug build, which does not close the gap. A histogram, whose key changes at every cell, took 3.69, 4.09 and 3.10 s before, and 4.03, 3.51 and 3.60 s after.
 A profile also blamed `array::map` for 14% of a weighted `std`, but plain loops gained nothing. That `std` costs about 2.4 time means of CPU, in one run of each.
 
+## Closing the gaps
+
+Each change was timed cold on 947 MB, with the same threads, in turn with the build before it. The ranges cover six runs at a load of about 45, and every result kept its bits.
+
+| Case | Cause | Change | Seconds before | After |
+|---|---|---|---|---|
+| `regrid` | Each map gathered and parsed the matrix, and its results were stored as float64 | A pass makes one copy of an input that its lines share, and the kernel parses that once. Results are rounded before they are stored | 1.00 to 1.67 | 0.58 to 0.85 |
+| `regions` | Each map gathered the regions, and searched for their bins | The same sharing. CPU fell from 2.5 to 1.8 s | 0.46 to 0.52 | 0.32 to 0.49 |
+| `transpose` | Every cell moved before it was reduced | The planner reduces first, if the reduced axes keep their order | 0.46 to 0.64 | 0.18 to 0.24 |
+| `sigma0` | Land went through the polynomial | It is skipped. A quarter of these cells are land | 0.49 to 0.60 | 0.40 to 0.47 |
+| `points` | Local tiles were read one by one | They are read ahead. This gained nothing for `regions` on so fast a disk | 0.08 to 0.18 | 0.05 to 0.08 |
+
+The first two rows include a change that was not timed alone: a tile that is taken whole, and once, is no longer cached. Dask never moved a transposition's cells either, so `roll` was added to time a real move.
+
+These gained too little:
+
+- Checking a fetched tile only when it is used, so that it is decoded once (32e39449), saved about a twentieth of the CPU and no time that could be seen.
+- Asking 32 bricks at once for `points`, and not four, changed nothing.
+- The `gsw` crate is scalar, and its square root is inline assembly. Calling it for four cells at a time took `sigma0` from 9.3 to 5.2 ns a cell, but eight took 10.9, and `sigma2` gained nothing. It was too much a matter of the compiler's luck to keep.
+
+This is the whole table, cold and in seconds, with three runs of each side in turn. "Before" is a release build of 85edf82c in an earlier run, and "now" was built without LTO. The last column is Dask's median over Halocline's.
+
+| | 6 MB, now | Dask | 947 MB, before | Now | Dask | Ratio |
+|---|---|---|---|---|---|---|
+| `exp` | 0.04 0.03 0.02 | 0.03 0.02 0.02 | 0.28 0.27 0.31 | 0.27 0.28 0.24 | 1.05 1.31 0.81 | 3.9 |
+| `log` | 0.03 0.02 0.02 | 0.02 0.01 0.01 | 0.27 0.25 0.23 | 0.25 0.26 0.29 | 1.17 1.15 0.61 | 4.4 |
+| `sigma0` | 0.03 0.03 0.04 | 0.03 0.04 0.03 | 0.70 1.22 0.95 | 0.59 0.54 0.62 | 1.53 1.61 1.49 | 2.6 |
+| `transpose` | 0.02 0.03 0.03 | 0.01 0.02 0.01 | 0.91 0.96 0.95 | 0.29 0.26 0.27 | 0.52 0.69 0.59 | 2.2 |
+| `roll` | 0.02 0.02 0.02 | 0.02 0.02 0.02 | | 0.65 0.71 0.64 | 1.81 1.03 2.41 | 2.8 |
+| `mask` | 0.04 0.03 0.03 | 0.02 0.02 0.01 | 0.23 0.17 0.16 | 0.18 0.21 0.14 | 0.55 0.92 0.66 | 3.7 |
+| `points` | 0.03 0.03 0.03 | 0.01 0.01 0.01 | 0.21 0.13 0.15 | 0.12 0.11 0.11 | 0.09 0.09 0.07 | 0.8 |
+| `coarsen` | 0.10 0.09 0.09 | 0.36 0.06 0.05 | 1.94 1.90 1.72 | 1.94 1.90 1.72 | 2.40 2.34 2.18 | 1.2 |
+| `interp` | 0.05 0.05 0.03 | 0.21 0.05 0.03 | 1.11 1.01 0.81 | 0.81 1.02 0.95 | 3.53 2.62 1.83 | 2.8 |
+| `quantile` | 0.04 0.03 0.03 | 0.03 0.02 0.03 | 1.31 1.73 1.34 | 1.36 1.16 1.54 | 13.19 12.07 13.73 | 9.7 |
+| `pooled` | 0.17 0.16 0.14 | 1.02 0.48 0.41 | 3.40 2.59 2.83 | 2.95 3.22 2.83 | 18.14 17.36 12.34 | 5.9 |
+| `idxmax` | 0.03 0.03 0.03 | 0.03 0.03 0.03 | 0.50 0.49 0.47 | 1.24 0.52 0.58 | 1.45 1.27 1.56 | 2.5 |
+| `polyfit` | 0.03 0.03 0.03 | 0.10 0.10 0.10 | 1.27 1.25 1.53 | 1.97 1.40 1.51 | 17.71 16.71 14.86 | 11.1 |
+| `regions` | 0.04 0.06 0.06 | 0.64 0.03 0.02 | 0.87 0.72 0.70 | 0.86 0.82 0.72 | 4.32 2.40 2.50 | 3.0 |
+| `histogram` | 0.07 0.06 0.08 | 0.26 0.11 0.10 | | 1.19 1.28 1.62 | 5.09 4.56 4.68 | 3.7 |
+| `std` | 0.03 0.03 0.03 | 0.03 0.03 0.02 | 0.21 0.30 0.25 | 0.40 0.28 0.28 | 1.65 1.16 1.75 | 5.9 |
+| `weighted` | 0.06 0.04 0.06 | 0.06 0.06 0.06 | 0.39 0.33 0.37 | 0.46 0.47 0.37 | 3.48 2.50 2.01 | 5.4 |
+| `cumprod` | 0.03 0.05 0.05 | 0.04 0.05 0.04 | 0.48 0.49 0.51 | 1.13 0.56 0.73 | 2.94 2.54 1.99 | 3.5 |
+| `ewm` | 0.05 0.04 0.05 | 0.15 0.02 0.02 | 0.71 0.64 0.64 | 0.96 0.86 0.82 | 1.89 1.33 1.43 | 1.7 |
+| `regrid` | 0.15 0.07 0.07 | 0.04 0.04 0.03 | 1.33 1.48 1.48 | 1.67 1.24 1.30 | 2.61 3.67 2.33 | 2.0 |
+
+**The load rose from 32 to 87 in that run, which hurts Dask more.** At a load of 29, some cases were run again. The ratios were then 0.9 for `points`, 1.3 for `regrid`, 1.4 for `ewm`, 1.4 for `regions` beside Dask's best runs, 1.6 for
+`sigma0`, 1.8 for `exp`, 2.1 for `interp` and 3.7 for `transpose`. So the first six of those do not count as twice as fast. On 6 MB, committing a job and reading its result take about 25 ms, which is as long as Dask takes for most of these.
+
 ## Next
 
 `docs/recipes.md` has the main calculation of 27 of the workflows, on small made-up data. That count is the implementer's. Three of them have one change: `diff` and `rolling` for xgcm, a `reset` for xclim's runs,
 and two stored factors for `SA_from_SP`. The other three need a t distribution, an SVD, and plans of over 256 steps.
 
-1. **`coarsen` and `bins` are slower than Dask.** A mean by groups over several dimensions reads its source twice, for sums and for counts, since a grouped reduction stores only one part. With keys from
-   another array, one that stored several would also keep `bins` on the source's bricks.
-2. `regrid` gathers its matrix for each map, and the whole source for each band.
+1. `coarsen` reads its source twice for a mean over several dimensions, and takes five stages.
+2. **`bins` and `regrid` spend most of their time fetching.** A reduction by keys would keep `bins` on the source's bricks. `regrid` takes the whole source for each band, and a third of its time goes on moving its results
+   to an ordinary grid. `rolling_exp`'s mean is three scans and three passes, and seawater's polynomials use no vectors.
 3. A shuffle of a long axis fetches each tile for many bricks: one of 20,000 steps read about 25 times its source. Narrowing the tiles first, as for lines, should bound that.
-4. A transpose or a repetition before a reduction moves all the cells, although only the result need move.
-5. Nothing here has been timed on thin links or on a quiet machine, nor cold on a small input.
+4. A repetition before a reduction moves all the cells, and so does a transposition before a variance, although only the result need move.
+5. Nothing here has been timed on thin links or on a quiet machine.
 6. The dashboard shows no progress for an upload, and spaces a history by cell, although it marks the gaps.
 7. The nodes do not export a dataset, and a series' bounds are not converted to common units.
