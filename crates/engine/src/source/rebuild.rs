@@ -3,12 +3,12 @@
 //! The catalog names each parity's manifest, which names each row, whose index has the hash of every
 //! stored tile. So nothing that is rebuilt is used unchecked.
 
-use std::{pin::pin, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{
     FutureExt, StreamExt, TryStreamExt,
-    future::{BoxFuture, join_all, select, select_ok},
+    future::{BoxFuture, join_all, select_ok},
     stream::{self, FuturesUnordered},
 };
 use halocline_core::{BrickId, Digest, Peer, Result, ShardId, Stripe, error};
@@ -19,7 +19,7 @@ use halocline_store::{
     parity::{Member, RowIndex, StoredForm},
 };
 use tokio::{
-    sync::{Mutex, Notify},
+    sync::Mutex,
     time::{sleep, timeout},
 };
 
@@ -297,18 +297,13 @@ impl Row {
         Ok(Arc::new(Self { head: places.head(number).await?, places, number }))
     }
 
-    /// One parity is enough while all else is well, so the last place is asked only in [trouble](Self::trouble).
+    /// Asks all the other places, and does not wait for the last unless it has to.
     async fn rebuild(self: &Arc<Self>, numbers: &[usize]) -> Result<Vec<Bytes>> {
         let Places { shards, own, .. } = &self.places;
         let Source { local, account, .. } = &shards[*own].0;
-        let (failure, mut coming) = (&Notify::new(), FuturesUnordered::new());
+        let mut coming = FuturesUnordered::new();
         for place in (0..shards.len()).filter(|place| place != own) {
-            coming.push(async move {
-                if place + 1 == shards.len() {
-                    select(pin!(failure.notified()), pin!(self.trouble())).await;
-                }
-                (place, self.fetch(place, numbers).await.inspect_err(|_| failure.notify_one()))
-            });
+            coming.push(async move { (place, self.fetch(place, numbers).await) });
         }
         let mut found = vec![Pieces::new(); shards.len()];
         loop {
@@ -322,22 +317,8 @@ impl Row {
                 if rebuilt.is_ok() || coming.is_empty() {
                     return rebuilt;
                 }
-                failure.notify_one();
             }
         }
-    }
-
-    /// Ends once the node at any other place is slow or silent, or all have had long enough.
-    async fn trouble(&self) {
-        let Places { shards, own, .. } = &self.places;
-        let peers = &shards[*own].0.local.peers;
-        let others = self.places.nodes().enumerate().filter(|(place, _)| place != own);
-        let mut signs = FuturesUnordered::new();
-        for peer in Vec::from_iter(others.flat_map(|(_, (nodes, _))| nodes)) {
-            signs.push(peers.silence_unless_known(peer, timeouts::HEDGE_SILENCE).boxed());
-            signs.push(peers.slowness(peer.id).boxed());
-        }
-        drop(timeout(timeouts::HEDGE_PERIOD, signs.next()).await);
     }
 
     fn decode(&self, numbers: &[usize], found: &[Pieces]) -> Result<Vec<Bytes>> {
