@@ -84,6 +84,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Scans without a second reading](loaded-bricks.md) | A brick is loaded once, for its total and its output |
 | [Jobs on one source](convoys.md) | A convoy did not pay, and was removed |
 | [Parity](parity.md), [its rows](parity-rows.md), [its faults](parity-faults.md), [its speed](parity-speed.md) | Keepers fold the tiles that they compute |
+| [A striped source](pool.md) | One node reads or rebuilds each stretch for all its voters |
 | [Who gets parity](parity-choice.md) | A brief test of the disks and links, as a large job starts |
 | [Sick machines](slow-nodes.md) | A node's disk and cores are compared with its peers' |
 | [Queues on the links](link-queues.md) | Receivers narrow their windows while small jobs are about |

@@ -8,7 +8,7 @@
 It is in `coordinator/protection/rule.rs`, and `Striping::WhenFaster` switches it on. An output gets parity if all of these hold.
 
 - It is on its source's grid, and one copy is expected to take 32 MiB on each node, and a third of its source. A running maximum or minimum is taken to be far smaller.
-- It is not a scan along time of [a narrow array](parity-speed.md#scans-that-cross-bricks).
+- It is not a scan along time of [a narrow array](parity-speed.md#scans-that-cross-bricks), nor one across bricks [along another axis](pool.md#other-shapes).
 - The links have two thirds of the disks' rate, and sending the source twice takes less time than the disks would need for copies.
 - The cores are not the limit anyway. Their rate, 1.5 GB/s for each operator, is an estimate that no run has checked.
 
@@ -45,7 +45,7 @@ These are seconds, as copies / parity, from `python -m rig BINARY --setting S --
 
 **It does not hold for traffic that reduces earlier outputs.** A stage that makes no stripes has no relay, so each of its three voters has the holder read the source again. The mean read 3.0 sources and sent 2.0.
 By adding these times, parity wins on `even` while an output is reduced whole less than 0.5 times on average, and at two thirds less than 0.1 times. The jobs were not run together.
-The rig has no page cache, which could spare a real holder two of the readings. **The next step is a relay for every shard of a striped source.** On `even` the links would then allow about 6.4 s.
+The rig has no page cache, which could spare a real holder two of the readings. **[One reading](pool.md) has since brought the mean on `even` to 10 s.**
 Moving the line would not cure it, since the loss is in the disks.
 
 ## The price

@@ -48,7 +48,7 @@ The wide array is `--shape time=768,depth=4,lat=256,lon=1024 --chunks time=32,de
 Waiting for outputs makes a chain along each column, so it is used only with as many columns as shards. With fewer, most links are idle.
 
 Loading left the links idle for the first 1.5 s. One holder then read twice after all, probably because its bricks did not all fit, and ended 3 s after the others.
-Even without that it would only have matched [copies](loaded-bricks.md), so a narrow array [keeps copies](parity-choice.md) by default. Scans along other axes still read twice, and were not timed with parity.
+Even without that it would only have matched [copies](loaded-bricks.md), so a narrow array [keeps copies](parity-choice.md) by default. So do [scans along other axes](pool.md#other-shapes).
 
 ## A striped source
 
@@ -59,8 +59,7 @@ The planner could choose a holder that only borrowed the source, and so had noth
 | cumsum | 2.88 | 2.9 | 1.35 | 1.0 | 1.5 |
 | smooth | 4.62 | 5.9 | 3.43 3.62 | 4.0 | **3, missed** |
 
-The three voters each have the holder read a brick to cut its rim. A mean has [the same cost](parity-choice.md). Both need a relay for passes that make no output.
-The present one makes a voter wait for the others, which a pass must not do while it holds one of a node's few turns at summaries. A holder could keep each run for a while instead, and never wait.
+The three voters each had the holder read a brick to cut its rim. A mean had [the same cost](parity-choice.md). [Both now share one reading](pool.md).
 The rig's disks have no cache, so real ones may already be spared some of this.
 
 ## Two nodes killed
@@ -81,7 +80,7 @@ Three faults were found. The first and the last made stripes dissolve that had l
 The run of 22.3 s wrote copies throughout. It may have lost its coordinator, whose successor plans no stripes, but its logs were not kept.
 Starting the copies at once was compared with copying them later only on starved cores, which gave 20.4 s against 18.0 and settles nothing.
 
-Each node keeps one stripe, so a third of the output needs three copies. With even loads that is calculated to take 1.65 times the healthy time, and new keepers would take 1.75.
+Each node keeps one stripe, so a third of the output needs three copies. With even loads that is calculated to take 1.65 times the healthy time, and new keepers would take 1.75. [Later runs](pool.md#two-nodes-killed) found further causes.
 
 ## Memory
 

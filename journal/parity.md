@@ -51,4 +51,4 @@ An unoptimised build, at loads of 130 to 270, took from 1.35 to 4.1. In some of 
    That needs 24 nodes or more, and three losses at once.
 6. **Memory.** Rows, their inputs and rebuilding have budgets on top of the others, and [a large smoothing can pass `--memory`](parity-speed.md#memory).
 7. **Pictures** are rebuilt while a holder is down, and a node fetches a row's index once for all its readers.
-8. **Speed.** Narrow arrays, summaries of a striped source and kills in mid-job are [still slow](parity-speed.md). Planning ignores slow nodes' paces.
+8. **Speed.** [Narrow arrays](parity-speed.md), smoothings of a striped source and kills in mid-job are [still slow](pool.md). Planning ignores slow nodes' paces.

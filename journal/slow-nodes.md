@@ -122,7 +122,7 @@ These are **single runs** of a debug build on `even`, at full size, with a 64th 
 | The same, on a striped source | 8.4 | **74.4** | | |
 
 Parity misses its multiples, but is still quicker than copies with the same fault. The simulator had given 1.33 for the last row, and 1.40 for a mean on a striped source.
-The likely cause of the 74 s is that a reader gave a member's holder 3 s for every run before it rebuilt, even if that holder was known to be slow. It now gives it 0.3 s. **That has not been timed.**
+The likely cause of the 74 s is that a reader gave a member's holder 3 s for every run before it rebuilt, even if that holder was known to be slow. Giving it 0.3 s brought that to 26 s, and [rebuilding once for all the voters](pool.md) to 14.
 
 ## Slow cores that keep up
 
