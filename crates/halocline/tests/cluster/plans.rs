@@ -222,6 +222,27 @@ async fn reductions_of_transposed_arrays() {
 }
 
 #[tokio::test]
+async fn reductions_of_one_plane_of_a_transposed_array() {
+    let lab = Lab::start("--nodes 5 --brick-bytes 900").await;
+    each_seed(0..16, async |seed| {
+        let source = random_source(seed, &mut Rng::with_seed(seed), 2000);
+        let scene = Scene::new(&lab, &format!("in{seed}"), source, Sources::default()).await;
+        let dims = Vec::from_iter(scene.source.cells.dims.iter().rev());
+        for reduced in dims[1..].chunks(1).chain([&dims[1..]]).filter(|it| !it.is_empty()) {
+            let steps = json!([
+                {"op": "transpose", "dims": dims},
+                {"op": "isel", "ranges": {dims[0]: -1}},
+                {"op": "max", "dims": reduced},
+            ]);
+            scene.check(&steps).await?;
+        }
+        scene.purge().await;
+        Ok(())
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn analyses_on_seven_nodes_of_which_two_are_dead() {
     let lab = Lab::start("--nodes 7 --brick-bytes 1500").await;
     lab.kill(&[1, 6]).await;

@@ -70,6 +70,7 @@ impl Lowering<'_> {
         // A grid that a step has added may suit nothing else.
         let is_transposed = grid < self.sources.len()
             && order.len() == to.cuts.len()
+            && value.schema.dropped == 0
             && !order.is_sorted()
             && (order[from.time_axis] == to.time_axis || value.schema.dims[to.time_axis] != "time");
         is_transposed.then_some((grid, order))
