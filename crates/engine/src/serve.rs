@@ -11,7 +11,7 @@ use crate::{
     sharing,
     source::serve,
     timeouts,
-    wire::{BATCH_BYTES, Call, Message, STRETCH_BYTES},
+    wire::{BATCH_BYTES, Call, Message, STRETCH_BYTES, encode_reply},
 };
 
 impl Handler for Engine {
@@ -24,7 +24,7 @@ impl Handler for Engine {
         async move {
             let answer = engine.local.catalog.unless_stalled(engine.answer(request));
             let answer = panics::contain(answer).await.flatten().flatten();
-            answer.unwrap_or_else(|error| encode(&Err::<(), _>(error)))
+            answer.unwrap_or_else(|error| encode_reply(&Err::<(), _>(error)))
         }
         .boxed()
     }
@@ -127,7 +127,7 @@ fn reply<'a, C: Call, F>(call: C, handler: impl FnOnce(C) -> F) -> BoxFuture<'a,
 where
     F: Future<Output = Result<C::Reply>> + Send + 'a,
 {
-    handler(call).map(|reply| if_it_fits(encode(&reply))).boxed()
+    handler(call).map(|reply| if_it_fits(encode_reply(&reply))).boxed()
 }
 
 /// A scan's carry has a value for each line of cells through its brick, so it is large where the axis is cut finely.
@@ -141,8 +141,4 @@ fn if_it_fits(reply: Bytes) -> Result<Bytes> {
         MESSAGE_BYTES >> 20
     );
     Ok(reply)
-}
-
-fn encode<T: serde::Serialize>(reply: &Result<T>) -> Bytes {
-    postcard::to_stdvec(reply).expect("plain data always serialises").into()
 }

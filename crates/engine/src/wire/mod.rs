@@ -7,6 +7,7 @@ mod golden;
 mod job;
 mod policy;
 mod probe;
+mod reply;
 mod stripes;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -17,7 +18,7 @@ use halocline_platform::Channel;
 use halocline_store::{Contents, Entry, Manifest};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-pub use self::{cells::*, exchange::*, job::*, policy::*, probe::*, stripes::*};
+pub use self::{cells::*, exchange::*, job::*, policy::*, probe::*, reply::*, stripes::*};
 
 pub trait Call: Clone + Into<Message> + Send + Sync + 'static {
     type Reply: Serialize + DeserializeOwned + Send + 'static;
