@@ -91,6 +91,11 @@ impl Pass {
         memory
     }
 
+    /// Whether [`advance`](Self::advance) last stopped at a stored tile that was not at hand.
+    pub fn has_stopped(&self) -> bool {
+        self.unfinished.is_some()
+    }
+
     /// Waits for any stored tile that [`advance`](Self::advance) has found not to be at hand.
     pub fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<()>> {
         for maker in self.makers.values_mut() {

@@ -82,6 +82,8 @@ pub struct Output {
     kept: Option<Inheritance>,
     host: Arc<dyn Host>,
     imprint: Option<(Key, Arc<Mutex<Imprint>>)>,
+    /// Whether the pass lacks a tile, so that trying again in the same turn would be in vain.
+    is_waiting: bool,
     _lane: Option<Lane>,
 }
 
@@ -93,7 +95,16 @@ impl Output {
         kept: Option<Inheritance>,
         host: Arc<dyn Host>,
     ) -> Self {
-        Self { launched, totals, slab_keys, kept, host, imprint: None, _lane: None }
+        Self {
+            launched,
+            totals,
+            slab_keys,
+            kept,
+            host,
+            imprint: None,
+            is_waiting: false,
+            _lane: None,
+        }
     }
 
     /// Has it keep a lane until its last tile is made. The next brick does not wait for the disk.
@@ -109,6 +120,9 @@ impl Output {
 
 impl Producer for Output {
     fn advance(&mut self, packer: &mut Packer) -> Result<bool> {
+        if self.is_waiting {
+            return Ok(true);
+        }
         let has_more = self.launched.pass.advance(|position, tile| {
             self.host.computed("cells", &mut tile.cells);
             packer.add_with(position, &tile.cells, &tile.packings);
@@ -117,6 +131,7 @@ impl Producer for Output {
                 imprint.lock().add(Imprint::of_tile(*key, number, form));
             }
         })?;
+        self.is_waiting = self.launched.pass.has_stopped();
         for scan in self.launched.take_finished_scans() {
             self.totals.note(scan);
         }
@@ -124,6 +139,7 @@ impl Producer for Output {
     }
 
     fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<()>> {
+        self.is_waiting = false;
         self.launched.pass.poll_ready(context)
     }
 
