@@ -38,8 +38,14 @@ pub struct Pool {
 }
 
 impl Pool {
-    pub fn new(local: &LocalNode, run: RunId, nodes: &[Peer], account: &Account) -> Self {
-        let stretches = Stretches::new(local, OPEN_BRICKS, account);
+    pub fn new(
+        local: &LocalNode,
+        run: RunId,
+        nodes: &[Peer],
+        bricks_a_node: u64,
+        account: &Account,
+    ) -> Self {
+        let stretches = Stretches::new(local, OPEN_BRICKS, bricks_a_node, account);
         Self { local: local.clone(), run, nodes: nodes.into(), stretches, account: account.clone() }
     }
 

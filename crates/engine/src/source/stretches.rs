@@ -16,15 +16,21 @@ pub struct Stretches {
     local: LocalNode,
     account: Account,
     most_bricks: usize,
+    bricks_in_turn: u64,
     /// The latest bricks, oldest first. Opening one waits for the disk's whole queue.
     bricks: Mutex<VecDeque<((ShardId, Entry), Opening)>>,
 }
 
 impl Stretches {
-    /// It keeps so many bricks open.
-    pub fn new(local: &LocalNode, most_bricks: usize, account: &Account) -> Self {
+    /// It keeps `most_bricks` open. The store caches none if `bricks_in_turn` would not all fit.
+    pub fn new(
+        local: &LocalNode,
+        most_bricks: usize,
+        bricks_in_turn: u64,
+        account: &Account,
+    ) -> Self {
         let (local, account) = (local.clone(), account.clone());
-        Self { local, account, most_bricks, bricks: Mutex::default() }
+        Self { local, account, most_bricks, bricks_in_turn, bricks: Mutex::default() }
     }
 
     /// A brick's index, if the brick is open.
@@ -36,8 +42,12 @@ impl Stretches {
 
     pub async fn locate(&self, &Relayed { shard, entry, ref tiles }: &Relayed) -> Result<Stretch> {
         let (opening, account) = (self.opening((shard, entry)), self.account.clone());
-        let open =
-            || self.local.store.blocking(move |it| Ok(it.brick(shard, entry, &account)?.into()));
+        let count = self.bricks_in_turn;
+        let open = || {
+            self.local
+                .store
+                .blocking(move |it| Ok(it.brick_of_many(shard, entry, count, &account)?.into()))
+        };
         Ok(opening.get_or_try_init(open).await?.lock().stretch(tiles))
     }
 

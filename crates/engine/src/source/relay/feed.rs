@@ -68,6 +68,7 @@ impl Feed {
         keepers: &[NodeId],
         lanes: usize,
         pace: Pace,
+        bricks_a_node: u64,
         account: &Account,
     ) -> Self {
         Self {
@@ -75,7 +76,7 @@ impl Feed {
             voters: keepers.iter().copied().chain([local.me().id]).collect(),
             lanes,
             pace: pace.into(),
-            stretches: Stretches::new(local, OPEN_BRICKS * lanes, account),
+            stretches: Stretches::new(local, OPEN_BRICKS * lanes, bricks_a_node, account),
             state: watch::Sender::default(),
         }
     }

@@ -78,9 +78,17 @@ impl Context {
         let priority = Priority::of_job(bytes, most_left);
         let resources = Resources::new(local.clone(), id, spec, priority, &stopwatch);
         let account = resources.output_account();
+        let sources = Sources::new(&local, id, &plan, placement.nodes(), spec, account);
         Self {
-            stripes: Stripes::new(&local, id, &spec.stripes, &placement, account),
-            sources: Sources::new(&local, id, &plan, placement.nodes(), spec, account),
+            stripes: Stripes::new(
+                &local,
+                id,
+                &spec.stripes,
+                &placement,
+                sources.bricks_a_node,
+                account,
+            ),
+            sources,
             routes: Routes::new(local.clone(), plan.layout().clone(), placement),
             scheduler: Scheduler::new(&local, id.stage),
             restorer: Restorer::new(&local, account, spec.reuse),

@@ -68,7 +68,7 @@ pub struct Sources {
     /// The bricks whose tiles are in memory, for as long as somebody holds them.
     loaded: Mutex<BTreeMap<(Stored, BrickId), Weak<LoadedBrick>>>,
     /// About how many bricks each node reads. The store uses it to decide what is worth caching.
-    bricks_a_node: u64,
+    pub bricks_a_node: u64,
     /// None unless the stage reads or makes stripes, and may share its reading.
     pub pool: Option<Arc<Pool>>,
 }
@@ -86,6 +86,7 @@ impl Sources {
         let bricks = plan.layout().positions(&plan.stage().extent()).cells();
         let has_stripes = !(spec.striped.is_empty() && spec.stripes.is_empty());
         let is_pooled = has_stripes && local.settings.sharing.covers(account.priority());
+        let bricks_a_node = bricks * u64::from(local.catalog.copies()) / nodes.len().max(1) as u64;
         Self {
             local: local.clone(),
             layout: plan.layout().clone(),
@@ -94,8 +95,8 @@ impl Sources {
             account: account.clone(),
             manifests: Mutex::default(),
             loaded: Mutex::default(),
-            bricks_a_node: bricks * u64::from(local.catalog.copies()) / nodes.len().max(1) as u64,
-            pool: is_pooled.then(|| Pool::new(local, run, nodes, account).into()),
+            bricks_a_node,
+            pool: is_pooled.then(|| Pool::new(local, run, nodes, bricks_a_node, account).into()),
         }
     }
 

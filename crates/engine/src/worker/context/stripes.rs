@@ -29,6 +29,7 @@ impl Stripes {
         run: RunId,
         plans: &[StripePlan],
         sources: &Placement,
+        bricks_a_node: u64,
         account: &Account,
     ) -> Self {
         let mut stripes = Self::default();
@@ -41,7 +42,8 @@ impl Stripes {
                 let (node, bytes) = (plan.nodes[place], plan.source_bytes[place]);
                 let holder = if node == local.me().id {
                     let pace = Pace::new(&disk, bytes);
-                    let feed = Feed::new(local, plan.keepers(), plan.lanes, pace, account);
+                    let feed =
+                        Feed::new(local, plan.keepers(), plan.lanes, pace, bricks_a_node, account);
                     Some(Holder::Here(feed.into()))
                 } else if plan.keepers().contains(&local.me().id) {
                     let peer = sources.replicas(index).into_iter().find(|it| it.id == node);
