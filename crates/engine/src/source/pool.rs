@@ -20,7 +20,7 @@ use super::{Run, Source, stretches::Stretches};
 use crate::{
     local::LocalNode,
     timeouts,
-    wire::{Errand, GetPooled, Named, Relayed, RunId, StretchName},
+    wire::{Errand, GetPooled, Named, Relayed, RunId, STRETCH_BYTES, StretchName},
 };
 
 /// The nodes that rebuild one shard. Each must fetch the index of every row.
@@ -122,12 +122,11 @@ impl Pool {
         let tiles = if let Some(Errand { holders, dtype, tiling: part }) = call.errand {
             let source = Source::new(&self.local, shard, &holders, &self.account).striped(true);
             let run = Run { brick: Named::Entry(entry), dtype, part, tiles: call.stretch.tiles };
-            let bytes = run.tiles.len() as u64 * run.part.largest_tile() * dtype.size() as u64;
             let fetching = async move {
                 let tiles = source.fetch(&run, false).await?;
                 Ok(tiles.into_iter().map(|tile| tile.cells.encoded).collect())
             };
-            shared_reading.get_once(name, bytes, memory, fetching).await
+            shared_reading.get_once(name, STRETCH_BYTES, memory, fetching).await
         } else {
             ensure!(store.has(shard, entry), Unavailable, "a replica's copy is damaged or missing");
             let (stretch, store) = (self.stretches.locate(&call.stretch).await?, store.clone());

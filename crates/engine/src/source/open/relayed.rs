@@ -16,12 +16,10 @@ use halocline_store::Entry;
 
 use super::{OpenBrick, Run, Source, run_length};
 use crate::{
-    source::relay::{RELAYED_BYTES, Relay, STRETCHES_AHEAD, spawn},
+    source::relay::{Relay, STRETCHES_AHEAD, spawn},
     wire::{Relayed, STRETCH_BYTES},
 };
 
-/// The stretches that one pass has on their way from a pool.
-const POOLED_AHEAD: usize = 4;
 /// A stretch that is rebuilt takes far longer to come, so more are on their way while there is room.
 const REBUILT_AHEAD: usize = 16;
 
@@ -55,20 +53,16 @@ impl OpenBrick {
         positions: impl Iterator<Item = Vec<u64>>,
     ) -> BoxStream<'static, Vec<(u64, Bytes)>> {
         let all = self.run(positions.map(|it| self.contents.number(&it) as u64).collect());
-        let (bytes, ahead) = match self.relay {
-            Some(_) => (RELAYED_BYTES, STRETCHES_AHEAD),
-            None => (STRETCH_BYTES, POOLED_AHEAD),
-        };
-        let length = bytes / (all.part.largest_tile() * all.dtype.size() as u64);
+        let length = STRETCH_BYTES / (all.part.largest_tile() * all.dtype.size() as u64);
         let mut runs = all.split((length as usize).clamp(1, run_length(&all.part))).into_iter();
         let (source, relay, entry) = (self.source.clone(), self.relay.clone(), self.entry);
         let mut coming = VecDeque::new();
         let next = move |context: &mut std::task::Context| {
             while coming.len() < REBUILT_AHEAD {
                 let mut room = None;
-                if coming.len() >= ahead {
+                if coming.len() >= STRETCHES_AHEAD {
                     let pool = source.pool.as_ref().filter(|pool| pool.needs_proxies(&source));
-                    room = pool.and_then(|_| source.local.memory.spare_room(bytes));
+                    room = pool.and_then(|_| source.local.memory.spare_room(STRETCH_BYTES));
                     if room.is_none() {
                         break;
                     }

@@ -30,7 +30,7 @@ use crate::{
 };
 
 /// The stretches by which one pass may be ahead of another, while the node has room for them.
-const WINDOW: usize = 16;
+const WINDOW: usize = 32;
 /// The bricks that stay open, for each lane.
 const OPEN_BRICKS: usize = 4;
 

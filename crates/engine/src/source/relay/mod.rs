@@ -33,10 +33,8 @@ use crate::{
     wire::{GetRelayed, Relayed, RunId, STRETCH_BYTES},
 };
 
-/// The most bytes of cells in one of its stretches. Each costs a call and a turn on a core with a cold cache.
-pub const RELAYED_BYTES: u64 = 2 * STRETCH_BYTES;
 /// The stretches that one pass has on their way.
-pub const STRETCHES_AHEAD: usize = 2;
+pub const STRETCHES_AHEAD: usize = 4;
 /// How long voters wait for one that takes nothing.
 const PATIENCE: Duration = Duration::from_secs(2);
 
@@ -72,7 +70,7 @@ impl Relay {
 
     /// What one pass holds, beyond what any pass may read ahead.
     pub fn memory_bytes(&self) -> u64 {
-        STRETCHES_AHEAD as u64 * RELAYED_BYTES - PRODUCER_BYTES / 2
+        STRETCHES_AHEAD as u64 * STRETCH_BYTES - PRODUCER_BYTES / 2
     }
 
     /// Prepares a brick while the one before it runs, and waits for that to end. Bricks get their

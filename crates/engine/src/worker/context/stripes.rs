@@ -13,7 +13,7 @@ use crate::{
 
 /// The stretches that a keeper asks for at once. That is half of what its passes have room for, so a
 /// shard that is behind can have more than its share.
-const TAKES_A_LANE: usize = 8;
+const TAKES_A_LANE: usize = 16;
 
 /// Both maps are by member. A stripe that has dissolved is still listed.
 #[derive(Default)]
