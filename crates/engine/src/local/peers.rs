@@ -99,7 +99,7 @@ impl Peers {
                 account.add(counter, bytes.len() as u64);
             }
         }
-        let reply = postcard::from_bytes::<Result<C::Reply>>(&bytes)?;
+        let reply = C::decode_reply(&bytes)?;
         if reply.is_ok() {
             self.health.lock().note_heard(peer.id);
         }

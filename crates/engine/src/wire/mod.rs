@@ -18,17 +18,23 @@ use halocline_platform::Channel;
 use halocline_store::{Contents, Entry, Manifest};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-pub use self::{cells::*, exchange::*, job::*, policy::*, probe::*, reply::*, stripes::*};
+pub use self::{
+    cells::*, exchange::*, job::*, policy::*, probe::*, reply::encode_reply, stripes::*,
+};
 
 pub trait Call: Clone + Into<Message> + Send + Sync + 'static {
     type Reply: Serialize + DeserializeOwned + Send + 'static;
     const CHANNEL: Channel;
     /// The counter that its replies' bytes are added to, besides [`Counter::BytesSent`].
     const TRAFFIC: Option<Counter>;
+
+    fn decode_reply(reply: &Bytes) -> reply::Decoded<Self::Reply> {
+        reply::copied(reply)
+    }
 }
 
 macro_rules! calls {
-    ($($(#[$doc:meta])* $channel:ident $name:ident { $($(#[$field_doc:meta])* $field:ident: $type:ty),* $(,)? } -> $reply:ty $(, $traffic:ident)?;)*) => {
+    ($($(#[$doc:meta])* $channel:ident $name:ident { $($(#[$field_doc:meta])* $field:ident: $type:ty),* $(,)? } -> $reply:ty $(as $decode:ident)? $(, $traffic:ident)?;)*) => {
         #[derive(Serialize, Deserialize)]
         pub enum Message { $($name($name)),* }
 
@@ -52,6 +58,10 @@ macro_rules! calls {
                 type Reply = $reply;
                 const CHANNEL: Channel = Channel::$channel;
                 const TRAFFIC: Option<Counter> = [$(Some(Counter::$traffic),)? None][0];
+
+                $(fn decode_reply(reply: &Bytes) -> reply::Decoded<$reply> {
+                    reply::$decode(reply)
+                })?
             }
         )*
     };
@@ -159,13 +169,13 @@ calls! {
     Control AwaitStretch { name: StretchName } -> bool;
 
     /// Asks for the stored forms of a stretch's tiles, if they are still in its reader's memory.
-    Bulk TakeStretch { name: StretchName } -> Option<Vec<Bytes>>, SharedBytesSent;
+    Bulk TakeStretch { name: StretchName } -> Option<Vec<Bytes>> as stretch_if_any, SharedBytesSent;
 
     /// Has a striped shard's holder give one of its voters a stretch of its source.
-    Bulk GetRelayed { run: RunId, stretch: Relayed, taker: NodeId } -> Vec<Bytes>;
+    Bulk GetRelayed { run: RunId, stretch: Relayed, taker: NodeId } -> Vec<Bytes> as stretch;
 
     /// Has a stretch's supplier read it, or do the `errand` for it, unless it is still in its memory.
-    Bulk GetPooled { run: RunId, stretch: Relayed, errand: Option<Errand> } -> Vec<Bytes>, CopyBytesSent;
+    Bulk GetPooled { run: RunId, stretch: Relayed, errand: Option<Errand> } -> Vec<Bytes> as stretch, CopyBytesSent;
 
     /// Asks for a brick's cells at every combination of `picks`.
     Bulk GetSample { user: u64, shard: ShardId, manifest: Digest, brick: BrickId, picks: Vec<Vec<u64>> } -> EncodedCells;
