@@ -126,3 +126,50 @@ Each change below was a switch in one optimised build. The figures are CPU secon
 
 **The four together gained nothing that this noise could show,** so they were committed as 73e1e3b and removed again. CPU was not halved.
 Try longer stretches and longer writes first, on a quiet machine and with an eye on `thin`. The cost seems to be in wake-ups and calls more than in copies.
+
+## With parity
+
+**Problem.** A job with parity sends its source twice, and on the rig's `bare` a cumsum took 4.9 to 6.9 CPU seconds a GiB. With copies and no sharing it took 2.4.
+**The aim was half of 985bb77's CPU and time. Both were missed.**
+
+These are milliseconds a GiB at 85edf82c, from one profile each of 12 cold nodes on eight cores. The machine has no cycle counters, so cycles are time at its nominal 2.6 GHz.
+
+| | Codec and kernels | Hashes and parity | AES | TCP and the bridge | Copies | Reading | Fresh pages | All else | All | Cycles a cell |
+|---|---|---|---|---|---|---|---|---|---|---|
+| cumsum | 753 | 216 | 345 | 1,035 | 385 | 341 | 1,830 | 1,583 | 6,488 | 63 |
+
+The roofline is 180 for each of three voters, and AES for a GiB each way: about 900, or 9 cycles a cell. With this kernel's TCP it is 1,900.
+Fresh pages took from 100 to 3,600 in like runs. Each node grows by about 145 MiB in its first job, and a MiB costs up to several milliseconds, probably because the VM's host must back it.
+A longer job would pay that only once.
+
+With nothing streamed, one warm node with one copy took 0.41 and 0.48 s a GiB for a cumsum, and 1.01 and 1.23 for a smoothing. In turn with it, 985bb77 took 0.57 and 0.38, and 1.16 and 1.21.
+Of that cumsum, the codec, the kernel, hashes and reading are 295 ms, and the async thread is 32. So running a brick to its end on one thread could save about a tenth, and fusing the hash at most 33 ms. Neither was built.
+
+### What was kept
+
+A run's total varies by more than any one gain, so each is given as the part of the profile that it changes. The runs were taken in turn, and the first two changes were in one build.
+
+| Change | Part of the profile | Before | After |
+|---|---|---|---|
+| The decoder prefetches its input, which a peer sent long before | Codec and kernels | 728 783 743 | 632 636 633 |
+| A signature adds whole vectors, and ignores three lanes | Parity | 109 116 103 | 72 79 78 |
+| A reply is encoded at its exact size | Fresh pages | 1,788 1,763 1,823 | 1,527 1,307 1,354 |
+| A stretch's tiles stay in its reply | Copies | 374 372 404 | 284 364 338 |
+| A relay reads directly if the source cannot stay cached, as other passes do. For this one run it was forced to | Reading | 293 | 71 |
+
+Three smaller changes were not timed apart. A row's writer waits for eight sums before it takes a turn, a sum is padded where it lies, and a pass does not try a missing tile again in the same turn.
+
+### What failed
+
+| Idea | Finding |
+|---|---|
+| Stretches of 2 MiB, and half as many (c8d36b3a, removed) | Apart from fresh pages, 15% less CPU in three runs. Once the window had the same bytes and a missing tile was not tried again, there was no gain in three more. On `even` it took 8.42 and 8.32 s against 8.10 and 8.30, and the simulator's test of a dead keeper failed |
+| One turn for all the stretches that have arrived | Within the noise, in three runs |
+| A buffer under TLS, with writes of 256 KiB, again | System calls saved about 130, and the further copy cost as much |
+| Letting the kernel read ahead for a relay | 231 against 342 in one run, and lost in the noise of another |
+| No huge pages | 5.7, 7.9 and 7.9 s against 5.7, 5.7 and 6.4 |
+| Smoothing by two multiplications in place of the division | The same bits, and 8.4 to 9.7 GB/s against 8.4 to 8.9, in a trial in C. With each row widened only once, 9.3 to 12.4. Neither was built |
+
+On `even` the async threads sleep 82,000 times in a cumsum, against 6,000 on `bare`, since a paced link wakes them for about every 37 KB. So they cost more there, where cores are not the limit.
+The final code was timed on `even` only at loads of about 150, where both builds took up to 30 s and more, so those runs show nothing.
+A larger gain needs fewer bytes through TCP, or a cheaper way to send them. Polling only those members of a row that have news was not tried, and could save about 100.
