@@ -35,3 +35,17 @@ A smaller budget would spare nodes, but two lost coordinators and one rolling re
 They were also counted within one attempt, and a script then lost eight. Every node that is down now counts.
 
 **Left open.** Restarts are forgiven whenever any shard makes progress, so one deadly shard of a long job is stopped only once the others are done.
+
+## Five seeds that did not end
+
+Each was replayed at [its commit](parity-faults.md#the-seeds). There were four causes, and none was in parity's own code.
+
+| Cause | How it showed | Remedy |
+|---|---|---|
+| Each attempt chose other substitutes, and their copies of finished shards filled the budget | In 3000000125 over thirty attempts never spent more than 5 of 16 | Only the three nodes that are furthest with a shard count |
+| Only its replicas could gather an upload's shard, though they could not reach each other | One node with frayed links had the only copy of a part | Once a replica has failed, other nodes try. A script commits in 3 to 5 s |
+| An upload whose part was on a dead node failed only at a moment when nothing else was amiss | With 5% of messages lost, a script had spent only 8 after ten minutes, even with the first two remedies | It fails once each replica has been lost for 8 s, or lacks the same part. The script ends in 18 to 25 s |
+| One lost message failed a whole task, if no other node had the bytes | In 3000011114 a scan read a striped source, in a chain of pieces | A call that the network fails is sent up to three more times, if its peer has been heard meanwhile |
+
+The last remedy was switched on in 3000011114 just as its job began, so that the seed kept its course until then. The job ended in 103 s.
+A script of the same kind, with two nodes down, did not end in ten minutes, and now commits in 32 to 52 s.

@@ -47,8 +47,8 @@ The invariants are the ten of parity's design.
   and `verify` then found 30 damaged in an array with copies and 51 in one with parity. After one such return and two erasures, a striped array could not be read.
   Since 64c7b1c8 the node reads its copies first, and the same script finds 336 good ones in both arrays.
 - **A resubmit computes again what a dead holder had finished.** The history check, run for 90 s with `--parity --as-if-large` on nine nodes, found 1,610 versions right, but broke its rule `no-reuse` once.
-  With two nodes down, a job reused two of its four bricks, and the other two touched all three chunks.
-- **`verify` of a version that is purged meanwhile** reports damaged copies and lost bricks, and not that the version is gone. This was seen once.
+  With two nodes down, a job reused two of its four bricks, and the other two touched all three chunks. This has [been fixed](precedents.md#a-resubmit-with-nodes-down).
+- **`verify` of a version that is purged meanwhile** reports damaged copies and lost bricks, and not that the version is gone. This was seen once, and has been fixed.
 - `verify` once counted two copies as unreachable just after `status` had said `settled`. The cells were exact, and the cause was not found.
 - **Parity saves less on a small cluster.** It took 2.1 to 2.2 copies on 6 nodes, 1.7 to 1.8 on 9 in three racks, and 1.3 to 1.4 on 12. A job that loses its coordinator gives copies.
 

@@ -37,15 +37,28 @@ The others among them count copies, readings or reused bricks, or time a job bes
 | a2ef87f, which has reuse | 760 | 340 | 1 |
 | 6a03efc | 700 | 280 | 1 |
 | 724118d, with the review of stripes | 380 | 150 | 1 |
+| With the remedies for jobs that did not end. 570 of these had no parity | 1,720 | 400 | 2, from [a disk's label](disks.md#a-label-that-rotted-twice) |
 
-No seed lost data or gave a wrong answer. Two failures are in the table of faults. The other five are open, and in each a job had not ended after ten minutes.
+No seed lost data or gave a wrong answer. Two of the earlier failures are in the table of faults. In each of the other five a job had not ended after ten minutes, and [the causes](attempts.md#five-seeds-that-did-not-end) are fixed.
 
-- In 3000000125 and 3000000655, and seemingly in 3000004230 and 3000014042 (`--flawed`), it was an upload, which has no parity. It kept passing between coordinators, while some replicas lacked a part and could not reach the one that had it.
-- In 3000011114, with `--flawed`, it was a scan beside an isolated node, while calls between the others kept failing too. The cause was not found.
+- In 3000000125 and 3000000655 at ddcc041, 3000004230 at a2ef87f and 3000014042 (`--flawed`) at 724118d, it was an upload, which has no parity. It kept passing between coordinators, while some replicas lacked a part and could not reach the one that had it.
+- In 3000011114 (`--flawed`) at ad73350, it was a scan beside an isolated node, while calls between the others kept failing too.
+
+## Too few nodes
+
+Copies are repaired in full on any three nodes. A stripe of ten needed ten, so the third lasting loss among twelve nodes left it able to lose only one more.
+
+| Option | Disk, in copies, on nine nodes | Judgement |
+|---|---|---|
+| Run the job that converts to copies | 3, beside the old version | It takes a version number, can conflict with its owner's jobs, and leaves retained versions short. Not built |
+| Copy every member, and then drop the stripe | 3 | A version's record would change, under running jobs that still rebuild from its parity. Not built |
+| Give the empty place to one or two nodes that have others | 1.25 or 1.38 | Two losses could then take three places. Not built |
+| **Give the empty place three members** (`state/places.rs` in the catalog) | 1.5 | Built. No two losses can take it, so they still take at most two places |
+
+The engine needed no change, since a place was a replica set already. The catalog's test goes from eight nodes down to three, and compares each margin that is claimed with every pair of losses.
+A place stays tripled when nodes are added. `verify` has all its copies read, and so mended, but counts only the first.
 
 ## Where parity is still weaker
 
-- **Too few nodes.** Copies are repaired in full on any three nodes. A stripe of ten needs ten, so the third lasting loss among twelve nodes leaves a lower margin, which `status` shows.
-- **A resubmit with nodes down** computes again the shards that they hold. The history check twice saw one that reused some bricks but no whole chunk, which it now allows for parity, as it does in a black-out.
 - **Identical jobs in flight.** Four of them wrote 2.6 times what one writes.
-- **Lost messages.** A rebuilt tile needs many calls to succeed, where a copy needs one of three.
+- **Lost messages.** A rebuilt tile needs many calls to succeed, where a copy needs one of three. Lost calls are sent again, which takes time.

@@ -53,10 +53,32 @@ So with parity a night costs the rows of the last bricks along time, and with co
 **Heirs.** An append with a node down leaves the source in temporary replica sets. The rerun then copied 12 striped shards to their heirs, which was 28 MB of an output of 101, and the commit used none of them.
 A shard in a stripe now has no heirs.
 
+## A resubmit with nodes down
+
+The history check saw resubmits with parity that reused no whole chunk. Commit 27bacaa excused them, and narrowed the promise. Both are undone.
+
+These are sums over all 21 pairs of seven simulated nodes, for a cumsum of 16 chunks and 128 tiles (`sim/tests/scripts/precedents/losses.rs`). A cold run would compute 8,064 tiles.
+
+| The two nodes die | Copies: chunks reused; tiles computed | Parity, before | Parity, now |
+|---|---|---|---|
+| Five seconds before | 336; 2,304 | 48; 2,304 | 336; 2,304 |
+| As the job starts | 336; 2,304 | 48; 3,584 | 336; 2,304 |
+| The same, and one is its coordinator | 336; 2,304 | 48; 5,120 | 336; 2,304 |
+
+So copies too compute a dead node's share again, since two votes from kept work need a third. The first row was only a wrong count, and the other two were lost work.
+
+- **The count** took a brick as reused if any replica had it, but ignored keepers, which vote from their rows. It now counts them. That alone mends the first row.
+- **A stripe that dissolved** had three nodes compute each member at once, so as not to wait for its keepers. If those may have it already, one computes and the others copy.
+- **A second coordinator** made copies from nothing, and so did a cluster that had become too small for the stripe. The stripe now stays as a *remnant*, whose keepers only vote.
+- **Earlier copies** were missed if the one that was chosen as holder died. Its substitute is now a node that has one, and a keeper that has one folds that. A job that wanted parity and got copies now leaves a precedent.
+
+**Rebuilding the dead holder's bricks from the rows was not built.** It moves up to eight times their bytes to one node, where computing reads their source once.
+A rebuilt brick is also no third vote, since it repeats what the keepers found. Unless the earlier vote were on record, it would have to be computed as well.
+
 ## Open
 
 - A row is folded again whole. Where a shard does not hold whole columns, a row mixes early bricks with late ones, as in the nightly figures above.
-- A dissolved stripe's shards are striped afresh, so their keepers compute. So do all keepers if the source has another name, since a row's index holds lineage keys.
+- A dissolved stripe's shards are striped afresh, so the keepers that lack a copy compute. So do all keepers if the source has another name, since a row's index holds lineage keys.
 - A job with copies that is cancelled, or that the catalog fails, records nothing. Its work is missed if all its source then moves.
 - A holder that links or redoes a brick takes nothing from the relay. Keepers that fold more than a window of its shard wait 2 s for it, once.
 - A node whose encoder has changed folds other bytes than its holders link, so those stripes should dissolve on every rerun, until one runs without reuse. This has not been tried.

@@ -158,7 +158,7 @@ def owed_reuse(ledger: Ledger, resubmit: Call, job: Json) -> int:
 
 
 def _lacked_pieces(ledger: Ledger, resubmit: Call, job: Json) -> bool:
-    """Whether each chunk may have had a piece whose three replicas, or one holder, were down."""
+    """Whether each chunk may have had a piece on three nodes that were all down."""
     start, end = ledger.first_sent(resubmit), ledger.ending(job["id"])[0].end
     during = {it.args["kind"] for it in ledger.faults if it.start < end and start < it.end}
     array, stats = job["result"], job["stats"]
@@ -166,11 +166,7 @@ def _lacked_pieces(ledger: Ledger, resubmit: Call, job: Json) -> bool:
     is_cut = any(brick < min(chunk, length) for brick, chunk, length in sides)
     chunks_each = math.prod(math.ceil(brick / chunk) for brick, chunk, _ in sides)
     touched: int = (stats["bricks_total"] - stats["bricks_reused"]) * chunks_each
-    had_parity = (ledger.ending(resubmit.args["id"])[1].get("protection") or "").startswith(
-        "parity"
-    )
-    may_be_down = "black-out" in during or (had_parity and bool(during))
-    return may_be_down and is_cut and touched >= int(stats["chunks_total"])
+    return "black-out" in during and is_cut and touched >= int(stats["chunks_total"])
 
 
 def _reuse(ledger: Ledger, resubmit: Call, job: Json) -> Iterator[Violation]:

@@ -26,26 +26,21 @@ def test_no_reuse_is_excused_only_if_files_have_gone_since(
 
 
 @pytest.mark.parametrize(
-    ("kind", "protection", "is_cut", "bricks", "rules"),
+    ("kind", "is_cut", "bricks", "rules"),
     [
-        ("black-out", "copies", True, 1, set()),
-        ("black-out", "copies", True, 0, {"no-reuse"}),
-        ("black-out", "copies", True, 999, {"no-reuse"}),
-        ("black-out", "copies", False, 1, {"no-reuse"}),
-        ("kill", "copies", True, 1, {"no-reuse"}),
-        ("kill", "parity", True, 1, set()),
-        ("kill", "parity", True, 0, {"no-reuse"}),
-        ("kill", "parity", True, 999, {"no-reuse"}),
-        ("kill", "parity", False, 1, {"no-reuse"}),
+        ("black-out", True, 1, set()),
+        ("black-out", True, 0, {"no-reuse"}),
+        ("black-out", True, 999, {"no-reuse"}),
+        ("black-out", False, 1, {"no-reuse"}),
+        ("kill", True, 1, {"no-reuse"}),
     ],
 )
-def test_a_piece_of_a_chunk_is_enough_only_if_the_others_may_be_out_of_reach(
-    calls: list[Call], kind: str, protection: str, is_cut: bool, bricks: int, rules: set[str]
+def test_a_piece_of_a_chunk_is_enough_only_during_a_black_out(
+    calls: list[Call], kind: str, is_cut: bool, bricks: int, rules: set[str]
 ) -> None:
     resubmit = last(calls, "resubmit")
     for job in sightings(calls, resubmit.reply["output"], "committed"):
         job["stats"] |= {"chunks_reused": 0, "bricks_reused": bricks, "bricks_total": 1000}
-        job["protection"] = protection
         chunks = job["result"]["chunks"]
         job["result"]["brick_shape"] = [1] * len(chunks) if is_cut else chunks
     fault = Call("fault", {"kind": kind}, 0, resubmit.end, status=200)

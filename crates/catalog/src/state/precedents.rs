@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use halocline_core::{Digest, JobId, Region, Result, StageId, is_unnamed};
+use halocline_core::{Digest, JobId, Protect, Region, Result, StageId, is_unnamed};
 use serde::{Deserialize, Serialize};
 
 use super::{State, Write};
@@ -83,7 +83,10 @@ impl State {
         });
         let has_stripes = |cells| !self.versions[&cells].stripes.is_empty();
         let (source, is_striped) = (job.submission.placed_with(), has_stripes(cells));
-        if is_striped || source.is_some_and(has_stripes) && !is_unnamed(output) {
+        // If it got only copies, its next run may still be striped, and lose the one holder that it chose.
+        let wanted_stripes =
+            self.precedents.contains_key(&job.id) || job.submission.protect == Protect::Parity;
+        if is_striped || wanted_stripes || source.is_some_and(has_stripes) && !is_unnamed(output) {
             self.remember(job.id, is_striped, Precedent { source, ..Precedent::default() });
         } else {
             self.precedents.remove(&job.id);

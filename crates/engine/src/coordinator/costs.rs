@@ -42,13 +42,16 @@ impl Costs {
     }
 
     /// The stats of a job that committed these shards. A chunk is computed if any of its cells is.
+    /// A brick is reused if any of its voters had it, as a copy or in a row of parity.
     pub fn of_commit<'a>(
         &self,
         job: &Submission,
         shards: impl Iterator<Item = &'a Sealed> + Clone,
     ) -> Stats {
         let output = &job.program.output;
-        let reused: BTreeSet<_> = shards.clone().flat_map(|shard| &shard.reused).collect();
+        let mut reused: BTreeSet<_> =
+            shards.clone().flat_map(|shard| shard.reused.clone()).collect();
+        reused.extend(self.latest_reports().flat_map(|(_, report)| &report.reused_in_rows));
         let computed = match reused.is_empty() {
             true => output.chunk_count(),
             false => {

@@ -202,6 +202,12 @@ impl JobDriver {
             && (self.job.fence, &self.stripes, &self.failure) == (1, &None, &None)
     }
 
+    /// Whether a try that makes only copies is to ask an earlier job's keepers for their votes.
+    /// After a dispute their rows may be of no use.
+    fn wants_remnants(&self) -> bool {
+        self.job.precedent.is_some() && (self.job.scrutiny.attempt, &self.failure) == (0, &None)
+    }
+
     async fn drive(&mut self, run: RunId, mut setup: StageSetup) -> StageOutcome {
         if run.stage.index == self.last_stage() && self.choice.is_none() {
             let Self { local, job, precedent, arrays, .. } = &*self;
@@ -209,9 +215,11 @@ impl JobDriver {
             self.choice = Some(choice);
         }
         let stage = (&self.job.submission, run.stage.index);
-        let earlier = Earlier::of(&self.local, &self.precedent, stage, &setup.spec);
+        let (local, precedent) = (self.local.clone(), self.precedent.clone());
+        let earlier = Earlier::of(&local, &precedent, stage, &setup.spec);
         earlier.iter().for_each(|it| it.recall_voters(&mut setup, &self.arrays));
-        if run.stage.index == self.last_stage() && self.wants_stripes() {
+        let is_last = run.stage.index == self.last_stage();
+        if is_last && self.wants_stripes() {
             setup.spec.stripes =
                 stripes::of_stage(&self.local, &setup, &self.arrays, earlier.as_ref());
             self.stripes = Some(setup.spec.stripes.iter().map(|it| it.stripe.clone()).collect());
@@ -219,9 +227,16 @@ impl JobDriver {
             // A job that is cancelled has no chance to say so later.
             precedent::note_stripes(&mut self.precedent, run.stage.index, &setup.spec);
             tokio::spawn(self.set_precedent(self.precedent.clone()));
+        } else if is_last
+            && self.wants_remnants()
+            && let (Some(earlier), Some(choice)) = (&earlier, &self.choice)
+        {
+            setup.spec.stripes =
+                stripes::remnants(&self.local, &setup.spec, &self.arrays, earlier, choice);
+            precedent::enlist_holders(&self.local, &mut setup, &self.arrays);
         }
         let (copies, uploaded) = (self.catalog().copies(), self.initial.uploaded.as_ref());
-        let plans = shards::plan(&setup, &self.arrays, copies, uploaded);
+        let plans = shards::plan(&setup, &self.arrays, copies, uploaded, earlier.as_ref());
         let for_retries =
             if self.failure.is_some() { timeouts::SALVAGE_STUCK } else { timeouts::STAGE_STUCK };
         // The work may only be long, so this doubles with each attempt that has been spent.
@@ -327,6 +342,11 @@ impl JobDriver {
         }
         if *prospect == Prospect::Deadly {
             return Some(Remedy::Repeat);
+        }
+        // The leader cannot confirm its own losses, and nodes may be slow to rejoin a new one.
+        let is_sure = !self.catalog().leads() && self.catalog().steady_for() >= timeouts::REJOIN;
+        if *prospect == Prospect::PartLost && is_sure {
+            return None;
         }
         let has_found_losses = self.roll.probe_silent(&self.local).await;
         if self.roll.has_unconfirmed_silence(self.catalog().leads()) {

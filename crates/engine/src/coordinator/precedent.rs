@@ -10,15 +10,19 @@ use halocline_core::{NodeId, Peer, Stripe};
 
 use super::{
     arrays::{Arrays, StageSetup},
+    protection::Choice,
     roll::member,
 };
 use crate::{
     local::LocalNode,
-    wire::{Report, RunId, Spec, TaskState},
+    wire::{Descent, Report, RunId, Spec, TaskState},
 };
 
 /// Nodes, by shard.
 type Voters = BTreeMap<u32, Vec<NodeId>>;
+
+/// A stripe, with the node at each of its places.
+pub type Placed = (Stripe, Vec<NodeId>, Descent);
 
 /// What a job's precedent says of one stage.
 pub struct Earlier<'a> {
@@ -44,7 +48,7 @@ impl<'a> Earlier<'a> {
         is_alike.then_some(earlier)
     }
 
-    fn nodes_of(&self, shard: u32) -> &[NodeId] {
+    pub fn nodes_of(&self, shard: u32) -> &[NodeId] {
         self.precedent.nodes_of(self.stage, shard)
     }
 
@@ -71,16 +75,14 @@ impl<'a> Earlier<'a> {
     }
 
     /// The earlier stripes that the `fit` nodes can make again, with the node at each place. A row can
-    /// be reused only in a stripe that has the same members.
-    pub fn stripes(
-        &self,
-        spec: &Spec,
-        fit: &[NodeId],
-        racks: &Racks,
-    ) -> Vec<(Stripe, Vec<NodeId>)> {
+    /// be reused only in a stripe that has the same members. So one that they cannot make stays as
+    /// a remnant, if it has lost a holder, whose work is then only in the rows.
+    pub fn stripes(&self, spec: &Spec, fit: &[NodeId], racks: &Racks) -> Vec<Placed> {
         let staying = self.local.catalog.members().iter().filter(|it| !it.draining).count();
-        let (shards, mut newcomers) = (spec.layout.shards(&spec.stage.output), BTreeMap::new());
-        let inherit = |stripe: &Stripe| {
+        let mut newcomers = BTreeMap::new();
+        let mut inherit = |stripe: &Stripe| {
+            // A cluster that has shrunk must still have a node for repair to use.
+            (stripe.shards().count() < staying).then_some(())?;
             let mut places = vec![None; stripe.shards().count()];
             let admits = |places: &[Option<NodeId>], node: &NodeId| {
                 !places.contains(&Some(*node))
@@ -92,6 +94,9 @@ impl<'a> Earlier<'a> {
             }
             for (place, shard) in stripe.shards().enumerate() {
                 if places[place].is_none() {
+                    // A member with copies is not computed again for the sake of a place.
+                    let copies = self.nodes_of(shard).iter().filter(|node| fit.contains(node));
+                    (Stripe::is_parity(shard) || copies.count() == 0).then_some(())?;
                     let lacks_source = |node| !any_votes(self.local, spec, shard, &[node]);
                     let free = fit.iter().copied().filter(|node| admits(&places, node));
                     let node =
@@ -100,13 +105,52 @@ impl<'a> Earlier<'a> {
                     places[place] = Some(node);
                 }
             }
-            Some((stripe.clone(), places.into_iter().flatten().collect()))
+            Some((stripe.clone(), places.into_iter().flatten().collect(), Descent::Inherited))
         };
-        // A cluster that has shrunk must still have a node for repair to use.
-        let fits = |it: &&Stripe| {
-            it.shards().count() < staying && it.members.iter().all(|index| shards.contains(index))
+        let place = |stripe| {
+            inherit(stripe).or_else(|| {
+                self.remnant(spec, stripe, fit).filter(|_| self.has_lost_holder(stripe, fit))
+            })
         };
-        self.precedent.stripes.iter().filter(fits).filter_map(inherit).collect()
+        self.stripes_of(spec).filter_map(place).collect()
+    }
+
+    /// The earlier stripes, as remnants. A job that chose copies may have slow links, so its replicas
+    /// compute for themselves unless a holder is lost.
+    pub fn remnants(&self, spec: &Spec, fit: &[NodeId], choice: &Choice) -> Vec<Placed> {
+        let is_wanted =
+            |it: &&Stripe| matches!(choice, Choice::Parity(_)) || self.has_lost_holder(it, fit);
+        self.stripes_of(spec)
+            .filter(is_wanted)
+            .filter_map(|it| self.remnant(spec, it, fit))
+            .collect()
+    }
+
+    fn has_lost_holder(&self, stripe: &Stripe, fit: &[NodeId]) -> bool {
+        let mut holders = stripe.members.iter().filter_map(|&shard| self.nodes_of(shard).first());
+        holders.any(|node| !fit.contains(node))
+    }
+
+    /// The earlier stripes all of whose members a stage makes.
+    fn stripes_of(&self, spec: &Spec) -> impl Iterator<Item = &Stripe> {
+        let shards = spec.layout.shards(&spec.stage.output);
+        let is_made = move |it: &&Stripe| it.members.iter().all(|index| shards.contains(index));
+        self.precedent.stripes.iter().filter(is_made)
+    }
+
+    /// Only the earlier keepers are of use to a remnant, and a node may hold several of its members.
+    fn remnant(&self, spec: &Spec, stripe: &Stripe, fit: &[NodeId]) -> Option<Placed> {
+        let keepers = stripe.parities().map(|shard| self.nodes_of(shard).first().copied());
+        let keepers =
+            keepers.into_iter().collect::<Option<Vec<_>>>().filter(|it| it[0] != it[1])?;
+        let holder = |&shard: &u32| {
+            let sources = spec.placement.replicas(shard).into_iter().map(|peer| peer.id);
+            let mut nodes =
+                self.nodes_of(shard).iter().copied().chain(sources).chain(fit.iter().copied());
+            nodes.find(|node| fit.contains(node) && !keepers.contains(node))
+        };
+        let holders = stripe.members.iter().map(holder).collect::<Option<Vec<_>>>()?;
+        Some((stripe.clone(), [holders, keepers].concat(), Descent::Remnant))
     }
 }
 

@@ -109,6 +109,11 @@ impl Roll {
         self.entries.values().filter(move |it| it.verdict == verdict).filter_map(|it| it.changed)
     }
 
+    /// Whether a node is lost, and has been since this time.
+    pub fn was_lost_by(&self, node: NodeId, time: Instant) -> bool {
+        self.entries.get(&node).is_some_and(|it| it.verdict.is_lost() && it.changed <= Some(time))
+    }
+
     /// The receipt for any shard that a node's last report showed as sealed.
     pub fn receipt(&self, node: NodeId) -> Receipt {
         Receipt { node, incarnation: self.entries[&node].incarnation.expect("it has reported") }

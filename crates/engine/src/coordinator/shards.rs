@@ -2,10 +2,13 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use halocline_core::{Op, Peer};
+use halocline_core::{NodeId, Op, Peer};
 use halocline_store::Manifest;
 
-use super::arrays::{Arrays, StageSetup};
+use super::{
+    arrays::{Arrays, StageSetup},
+    precedent::Earlier,
+};
 use crate::wire::{Loan, ShardTask, StripePlan};
 
 /// How one shard of a stage's output is to be made.
@@ -23,6 +26,9 @@ pub struct ShardPlan {
     /// The stripe that it is in, until that dissolves. Its holder is then the only one of the
     /// `voters`, and the stripe's keepers give the other votes.
     pub stripe: Option<Arc<StripePlan>>,
+    /// If it is in a stripe, the nodes that have it from an earlier job. They are the first to
+    /// take over from its holder.
+    pub kept_on: Vec<NodeId>,
 }
 
 /// Plans every shard. The members of its replica set are its voters, because a member has the
@@ -34,6 +40,7 @@ pub fn plan(
     arrays: &Arrays,
     copies: u32,
     uploaded: Option<&BTreeMap<u32, Manifest>>,
+    earlier: Option<&Earlier>,
 ) -> BTreeMap<u32, ShardPlan> {
     let mut stripes = BTreeMap::new();
     for plan in spec.stripes.iter().cloned().map(Arc::new) {
@@ -49,7 +56,9 @@ pub fn plan(
             (_, None) => ShardTask::Generate,
         };
         let replicas = spec.placement.replica_set(index, copies);
+        let earlier = earlier.filter(|_| stripe.is_some());
         ShardPlan {
+            kept_on: earlier.map(|it| it.nodes_of(index).to_vec()).unwrap_or_default(),
             sources: replicas.all().to_vec(),
             voters: replicas.members().iter().filter(is_voter).cloned().collect(),
             task,

@@ -127,7 +127,11 @@ impl<'a> StageDriver<'a> {
             max_silence: timeouts::worker_silence(spec.placement.nodes().len()),
             slow: BTreeSet::new(),
         };
-        let result = polling.until_finished(spec.placement.nodes()).await;
+        // An inherited stripe's keepers may have none of the source.
+        let mut nodes = spec.placement.nodes().to_vec();
+        let placed = BTreeSet::from_iter(nodes.iter().map(|peer| peer.id));
+        nodes.extend(polling.tally.workers().filter(|peer| !placed.contains(&peer.id)).cloned());
+        let result = polling.until_finished(&nodes).await;
         let Polling { driver, tally, .. } = polling;
         driver.budget.note_progress(run, tally.headway());
         driver.costs.account.add(Counter::Substitutes, tally.substitutes());

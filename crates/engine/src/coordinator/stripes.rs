@@ -5,16 +5,20 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use halocline_catalog::{Member, Racks};
+use halocline_catalog::Racks;
 use halocline_core::{NodeId, Stripe};
 
 use super::{
     arrays::{Arrays, StageSetup},
     holders,
-    precedent::Earlier,
-    roll::member,
+    precedent::{Earlier, Placed},
+    protection::Choice,
 };
-use crate::{local::LocalNode, timeouts, wire::StripePlan};
+use crate::{
+    local::LocalNode,
+    timeouts,
+    wire::{Descent, Spec, StripePlan},
+};
 
 /// More would save little disk, and make repair slower still.
 const MOST_MEMBERS: usize = 8;
@@ -74,14 +78,9 @@ pub fn of_stage(
     earlier: Option<&Earlier>,
 ) -> Vec<StripePlan> {
     let (members, copies) = (local.catalog.members(), local.catalog.copies());
-    let fit = spec.placement.nodes().iter().filter(|peer| {
-        member(&members, peer.id).is_some_and(Member::takes_data)
-            && !spec.policy.suspects.contains_key(&peer.id)
-            && !local.peers.is_silent(peer, timeouts::HEDGE_SILENCE)
-    });
-    let mut nodes = Vec::from_iter(fit.map(|peer| peer.id));
-    // Groups take nodes in turn, so each gets its part of every rack.
-    nodes.sort_by_key(|&node| (member(&members, node).map(|it| &it.rack), node));
+    let (fit, workers) = (fit_nodes(local, spec), spec.placement.nodes());
+    let workers = BTreeSet::from_iter(workers.iter().map(|peer| peer.id));
+    let nodes = Vec::from_iter(fit.iter().copied().filter(|node| workers.contains(node)));
     let candidate = |index| {
         let replicas = spec.placement.replica_set(index, copies);
         let mut nodes = Vec::from_iter(replicas.members().iter().map(|it| it.id));
@@ -93,21 +92,55 @@ pub fn of_stage(
     let shards = spec.layout.shards(&spec.stage.output).into_iter();
     let shards = shards.filter(|&index| heirs.replicas(index).is_empty()).map(candidate);
     let racks = Racks::for_members(&members, copies as usize).for_stripes();
-    let lanes = local.workers().cores().div_ceil(CORES_A_LANE);
     let (mut shards, mut stripes) = (Vec::from_iter(shards), Vec::new());
     if let Some(earlier) = earlier {
-        stripes = earlier.stripes(spec, &nodes, &racks);
-        let taken = BTreeSet::from_iter(stripes.iter().flat_map(|(stripe, _)| &stripe.members));
+        stripes = earlier.stripes(spec, &fit, &racks);
+        let taken = BTreeSet::from_iter(stripes.iter().flat_map(|(stripe, ..)| &stripe.members));
         shards.retain(|shard| !taken.contains(&shard.index));
         for shard in &mut shards {
             shard.nodes.retain(|node| nodes.contains(node));
             earlier.narrow(shard.index, &mut shard.nodes);
         }
     }
-    stripes.extend(plan(shards, &nodes, &racks, spec.layout.shard_count()));
-    let finish = |(number, (stripe, nodes)): (u32, (Stripe, _))| {
+    let new = plan(shards, &nodes, &racks, spec.layout.shard_count());
+    stripes.extend(new.into_iter().map(|(stripe, nodes)| (stripe, nodes, Descent::New)));
+    describe(local, spec, arrays, stripes)
+}
+
+/// The same for a stage that makes only copies.
+pub fn remnants(
+    local: &LocalNode,
+    spec: &Spec,
+    arrays: &Arrays,
+    earlier: &Earlier,
+    choice: &Choice,
+) -> Vec<StripePlan> {
+    describe(local, spec, arrays, earlier.remnants(spec, &fit_nodes(local, spec), choice))
+}
+
+/// The nodes that may have places. Groups take them in turn, so each gets its part of every rack.
+fn fit_nodes(local: &LocalNode, spec: &Spec) -> Vec<NodeId> {
+    let members = local.catalog.members();
+    let mut fit = Vec::from_iter(members.iter().filter(|it| {
+        it.takes_data()
+            && !spec.policy.suspects.contains_key(&it.peer.id)
+            && !local.peers.is_silent(&it.peer, timeouts::HEDGE_SILENCE)
+    }));
+    fit.sort_by_key(|it| (&it.rack, it.peer.id));
+    fit.iter().map(|it| it.peer.id).collect()
+}
+
+/// Numbers the stripes, and adds what their workers must know.
+fn describe(
+    local: &LocalNode,
+    spec: &Spec,
+    arrays: &Arrays,
+    stripes: Vec<Placed>,
+) -> Vec<StripePlan> {
+    let lanes = local.workers().cores().div_ceil(CORES_A_LANE);
+    let finish = |(number, (stripe, nodes, descent)): (u32, Placed)| {
         let source_bytes = stripe.members.iter().map(|&it| arrays.bytes_read(spec, it)).collect();
-        StripePlan { stripe: Stripe { number, ..stripe }, nodes, source_bytes, lanes }
+        StripePlan { stripe: Stripe { number, ..stripe }, nodes, source_bytes, lanes, descent }
     };
     (0..).zip(stripes).map(finish).collect()
 }

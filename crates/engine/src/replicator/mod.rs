@@ -19,6 +19,7 @@ mod verify;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+pub use copy::Copy;
 use garbage::{DiskListing, Sorted};
 use halocline_catalog::{Directives, Holdings, Inquiry, ReplicaState};
 use halocline_core::{Counter, Result, ShardId};

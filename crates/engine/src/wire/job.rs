@@ -172,6 +172,10 @@ pub struct Report {
     pub bricks_done: u64,
     /// The bricks that it has made or copied, plus those of which it has made a total or a boundary.
     pub headway: u64,
+    /// The same by shard.
+    pub shard_headway: BTreeMap<u32, u64>,
+    /// The bricks that have gone into its rows of parity from earlier work.
+    pub reused_in_rows: Vec<BrickId>,
     pub counts: Counters,
     pub longest_wait: Duration,
     /// The time from its first assignment until it first had nothing left to do.

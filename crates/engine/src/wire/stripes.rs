@@ -17,6 +17,17 @@ pub struct StripePlan {
     pub source_bytes: Vec<u64>,
     /// How many of a member's bricks each of its voters makes at a time.
     pub lanes: usize,
+    pub descent: Descent,
+}
+
+/// What a stripe owes to an earlier job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Descent {
+    New,
+    /// That job had the same stripe, so its keepers may vote from the rows that they have.
+    Inherited,
+    /// The same, but it cannot stand again. Its keepers only vote, and its members get copies.
+    Remnant,
 }
 
 impl StripePlan {

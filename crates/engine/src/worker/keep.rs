@@ -80,6 +80,7 @@ pub async fn keep(
     };
     let (mut rows, mut members) = (Manifest::default(), vec![Findings::default(); bricks.len()]);
     let (mut stored_bytes, mut attestation) = (0, Attestation::default());
+    let mut reused = Vec::new();
     let making = stream::iter(rows_in_order(|brick| stripe.row_of(brick), &bricks));
     let mut made = making.map(|row| keeper.make(row)).buffered(lanes + ROWS_AHEAD).boxed();
     while let Some((row, bricks)) = made.try_next().await? {
@@ -92,9 +93,11 @@ pub async fn keep(
             member.balance = member.balance.wrapping_add(balance);
             member.imprint.add(imprint);
             member.rests_on_kept_work |= origin != Origin::New;
+            reused.extend((origin != Origin::New).then_some(entry.key.brick));
         }
     }
     local.store.seal(shard, &rows, resources.output_account()).await?;
+    context.progress.note_reused_in_rows(reused);
     let (stripe, parity) = (Digest::of_value(stripe), rows.hash());
     let report = |Findings { manifest, balance, imprint, rests_on_kept_work }| {
         let folded =
@@ -157,7 +160,7 @@ impl Keeper<'_> {
                 (term.complete(&member.contents.total_hashes), member.imprint());
             let linked = Made::new(member.entry(), Size::linked(0), Origin::Linked);
             made.push((place, Made { balance, imprint, ..linked }));
-            progress.note_finished(key.brick, Phase::Done);
+            progress.note_finished(plan.layout().shard_of(key.brick), key.brick, Phase::Done);
             progress.note_folded();
         }
         Ok(Some((row, made)))
@@ -171,7 +174,7 @@ impl Keeper<'_> {
         let fold = |row: Row, place: usize, brick| async move {
             let _lane = self.lanes[place].acquire().await;
             let made = self.maker.fold(brick, &row, place).await?;
-            progress.note_finished(brick, Phase::Done);
+            progress.note_finished(plan.layout().shard_of(brick), brick, Phase::Done);
             progress.note_folded();
             Result::<_>::Ok((place, made))
         };

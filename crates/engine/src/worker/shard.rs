@@ -38,7 +38,7 @@ pub async fn seal<'a>(
     while let Some((brick, made)) = results.next().await {
         match made {
             Ok(made) => {
-                context.progress.note_finished(brick, Phase::Done);
+                context.progress.note_finished(shard.index, brick, Phase::Done);
                 manifest.0.insert(brick, made.entry);
                 add(&mut sealed, brick, made);
             }

@@ -8,12 +8,16 @@ use std::{
     },
 };
 
+use bytes::Bytes;
 use fastrand::Rng;
 use halocline_catalog::{Job, JobState};
-use halocline_core::{Error, JobId};
+use halocline_core::{Error, JobId, Op};
+use halocline_engine::{Engine, Part};
+use halocline_platform::sim::NetFaults;
+use halocline_reference::Array;
 use halocline_sim::{Client, Cluster, Setup, repaired};
 
-use crate::{SECOND, chain, committed, cumsum, derive, noise, on_reached, play};
+use crate::{SECOND, chain, committed, cumsum, derive, noise, on_reached, play, voters};
 
 /// How many attempts a job can afford, if nodes die in each.
 const ATTEMPTS: usize = 6;
@@ -157,4 +161,88 @@ fn a_shard_that_any_node_could_make_is_not_passed_from_victim_to_victim() {
         cluster.sleep(30 * SECOND).await;
         assert_ne!(record(&cluster, job.id).await.state, JobState::Running);
     });
+}
+
+/// Sends an upload whose first part reaches only one of its replicas, which lacks the shard's next
+/// part. It gives those replicas, with that one first, and the request that finishes the upload.
+async fn upload_with_a_lone_part<'a>(
+    client: &'a Client<'a>,
+) -> (Job, Vec<usize>, impl Future<Output = ()>) {
+    let cluster = client.cluster;
+    repaired(client).await;
+    let (array, leader) = (zeros(), voters(cluster).await[0]);
+    let job = client.create("a", Op::Upload, array).await;
+    let id = job.id;
+    let parts = cluster.ask(0, async move |it| it.ingest().upload_parts(id).await).await.unwrap();
+    let replicas =
+        |part: &Part| Vec::from_iter(part.replicas.iter().map(|it| cluster.node_at(&it.addr)));
+    let (mut lone, mut hashes) = (replicas(&parts[0]), Vec::new());
+    lone.sort_by_key(|&node| node == leader);
+    let addr = |node: usize| cluster.machines[node].addr();
+    let mut takers = lone.iter().take(2);
+    for Part { brick, region, .. } in parts {
+        let taker = (job.submission.layout.shard_of(brick) == 0).then(|| takers.next()).flatten();
+        if taker.is_some() {
+            cluster.net.partition(&[addr(lone[0])], &[addr(lone[1]), addr(lone[2])]);
+        }
+        let cells = Bytes::from(vec![0; 8 * region.cells() as usize]);
+        let sending =
+            async move |it: Engine| it.ingest().upload(id, brick, cells, Vec::new()).await;
+        hashes.push(cluster.ask(*taker.unwrap_or(&0), sending).await.unwrap());
+        if taker.is_some() {
+            cluster.net.heal();
+            cluster.sleep(5 * SECOND).await;
+        }
+    }
+    assert_eq!(takers.next(), None);
+    let finishing = async move {
+        let mut nodes = (0..cluster.machines.len()).cycle();
+        let finish = async || {
+            let (node, hashes) = (nodes.next().unwrap(), hashes.clone());
+            cluster.ask(node, async move |it| it.ingest().finish_upload(id, hashes).await).await
+        };
+        cluster.eventually("the upload's end", finish).await
+    };
+    (job, lone, finishing)
+}
+
+fn zeros() -> Array {
+    Array::from_bytes(&["time", "y"], "float64", &[256, 8], &[4, 8], vec![0; 256 * 64]).unwrap()
+}
+
+fn twelve_nodes(seed: u64) -> Cluster {
+    Cluster::new(Setup { nodes: 12, dead_after: 3600 * SECOND, ..Setup::new(seed) })
+}
+
+#[test]
+fn another_node_gathers_the_parts_of_replicas_that_cannot_reach_each_other() {
+    for seed in 0..4 {
+        let cluster = twelve_nodes(seed);
+        let client = &Client::new(&cluster, Rng::with_seed(1));
+        cluster.run(async {
+            let (job, replicas, finishing) = upload_with_a_lone_part(client).await;
+            let [lone, others @ ..] = [0, 1, 2].map(|at| cluster.machines[replicas[at]].addr());
+            cluster.net.partition(&[lone], &others);
+            finishing.await;
+            committed(client, job).await;
+        });
+    }
+}
+
+/// Lost messages keep some task under way, or some other node silent, at almost every moment.
+#[test]
+fn an_upload_whose_part_no_node_can_fetch_fails() {
+    for seed in 0..4 {
+        let cluster = twelve_nodes(seed);
+        let client = &Client::new(&cluster, Rng::with_seed(1));
+        cluster.run(async {
+            let (job, replicas, finishing) = upload_with_a_lone_part(client).await;
+            cluster.machines[replicas[0]].crash();
+            cluster.net.set_faults(NetFaults { loss: 0.05, ..NetFaults::default() });
+            finishing.await;
+            let job = record(&cluster, job.id).await;
+            let JobState::Failed { error, .. } = job.state else { panic!("{job:?}") };
+            assert!(error.message.contains("send it again"), "{error}");
+        });
+    }
 }

@@ -1,5 +1,7 @@
 //! Jobs whose earlier work is not on the replicas of their source.
 
+mod losses;
+
 use std::sync::{
     Arc,
     atomic::{AtomicU64, Ordering::Relaxed},
@@ -69,6 +71,21 @@ async fn votes_of(cluster: &Cluster, version: &Version, node: usize) -> u64 {
         _ => tiles_in(version, &[shard]),
     };
     own.map(tiles).sum()
+}
+
+/// The tiles that a version's keepers must compute, given the copies of an earlier one.
+async fn new_to_keepers(cluster: &Cluster, earlier: &Version, version: &Version) -> u64 {
+    let (before, now) = (locate(cluster, earlier).await, locate(cluster, version).await);
+    let mut shards = Vec::new();
+    for stripe in
+        now.stripes.iter().filter(|it| before.stripes.iter().all(|old| old.members != it.members))
+    {
+        for keeper in stripe.parities().map(|it| nodes_of(cluster, &now, it)[0]) {
+            let is_new = |&&shard: &&u32| !nodes_of(cluster, &before, shard).contains(&keeper);
+            shards.extend(stripe.members.iter().filter(is_new));
+        }
+    }
+    tiles_in(version, &shards)
 }
 
 #[test]
@@ -187,26 +204,33 @@ fn a_rerun_follows_the_places_that_a_drain_has_moved() {
     });
 }
 
+/// Cancels a job that has made all its shards, and gives its coordinator.
+async fn cancelled_at_its_end(client: &Client<'_>, source: &Version) -> usize {
+    let cluster = client.cluster;
+    let voters = voters(cluster).await;
+    let coordinator = (0..7).find(|node| !voters.contains(node)).unwrap();
+    on_reached(cluster, |machine, step| {
+        if step == "job.before_commit" {
+            machine.crash();
+        }
+    });
+    client.entry.set(Some(coordinator));
+    let job = client.derive(source, &cumsum(), "b").await.unwrap();
+    client.entry.set(Some(voters[0]));
+    cluster.until(|| cluster.machines[coordinator].is_down()).await;
+    assert_eq!(client.cancel(&job).await.state, JobState::Cancelled);
+    on_reached(cluster, |_, _| {});
+    boot_all(cluster);
+    repaired(client).await;
+    coordinator
+}
+
 #[test]
 fn a_resubmit_finds_the_stripes_of_a_cancelled_job_although_a_drain_has_begun() {
     let cluster = striping();
     play(&cluster, async |client, _| {
         let source = archive(client).await;
-        let voters = voters(&cluster).await;
-        let coordinator = (0..7).find(|node| !voters.contains(node)).unwrap();
-        on_reached(&cluster, |machine, step| {
-            if step == "job.before_commit" {
-                machine.crash();
-            }
-        });
-        client.entry.set(Some(coordinator));
-        let job = client.derive(&source, &cumsum(), "b").await.unwrap();
-        client.entry.set(Some(voters[0]));
-        cluster.until(|| cluster.machines[coordinator].is_down()).await;
-        assert_eq!(client.cancel(&job).await.state, JobState::Cancelled);
-        on_reached(&cluster, |_, _| {});
-        boot_all(&cluster);
-        repaired(client).await;
+        let coordinator = cancelled_at_its_end(client, &source).await;
         assert!(client.set_desired_state(coordinator, DesiredState::Drain).await);
         cluster.sleep(SECOND).await;
         let (.., tiles) = counted(client, &source, &cumsum()).await;
@@ -228,7 +252,7 @@ fn a_dissolved_stripe_is_folded_afresh_while_its_holders_link() {
         let kept = locate(&cluster, &first).await.stripes.len();
         let stripes = locate(&cluster, &second).await.stripes;
         assert_eq!(stripes.len(), kept + 1);
-        assert_eq!(tiles, 2 * tiles_in(&second, &stripes[kept].members));
+        assert_eq!(tiles, new_to_keepers(&cluster, &first, &second).await);
     });
 }
 
@@ -238,10 +262,18 @@ fn a_change_of_protection_computes_only_the_new_parity_or_the_further_copies() {
         let cluster = striping();
         play(&cluster, async |client, _| {
             let source = archive(client).await;
+            let mut earlier = None;
             for (protect, votes) in order.into_iter().cycle().zip([3, 2, 0, 0]) {
                 client.protect.set(protect);
                 let (output, _, tiles) = counted(client, &source, &cumsum()).await;
-                assert_eq!(tiles, votes * all_tiles(&source), "{protect:?}");
+                let owed = match (&earlier, protect, votes) {
+                    (Some(copies), Protect::Parity, 2) => {
+                        new_to_keepers(&cluster, copies, &output).await
+                    }
+                    _ => votes * all_tiles(&source),
+                };
+                assert_eq!(tiles, owed, "{protect:?}");
+                earlier = Some(output.clone());
                 let stripes = locate(&cluster, &output).await.stripes;
                 assert_eq!(stripes.is_empty(), protect == Protect::Copies);
             }

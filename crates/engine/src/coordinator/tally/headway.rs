@@ -9,7 +9,12 @@ use halocline_core::{BrickId, Counter, Error, ErrorKind, Layout, NodeId, Region,
 use tokio::time::Instant;
 
 use super::{Finished, Halt, Shard, Tally, Task};
-use crate::{coordinator::roll::Verdict, crosscheck::vote::QUORUM, timeouts, wire::Report};
+use crate::{
+    coordinator::roll::Verdict,
+    crosscheck::vote::QUORUM,
+    timeouts,
+    wire::{Report, ShardTask, TaskState},
+};
 
 /// How long an attempt goes on without progress.
 #[derive(Clone, Copy)]
@@ -40,6 +45,8 @@ pub enum Prospect {
     Mending,
     /// The work seems to kill its nodes.
     Deadly,
+    /// Only lost nodes can have one of an upload's parts, so it does not matter how the others fare.
+    PartLost,
     /// Nothing in the stage gives hope.
     Failed,
 }
@@ -56,6 +63,8 @@ impl Stuck {
 pub struct Headway {
     patience: Patience,
     nodes: BTreeMap<NodeId, Effort>,
+    /// By shard and node, the highest [`Report::shard_headway`] yet.
+    shards: BTreeMap<u32, BTreeMap<NodeId, u64>>,
     /// How often each node has restarted since the last progress.
     restarts: BTreeMap<NodeId, u32>,
     progressed: Instant,
@@ -76,8 +85,8 @@ struct Effort {
 
 impl Headway {
     pub fn new(patience: Patience, now: Instant) -> Self {
-        let (nodes, restarts) = Default::default();
-        Self { patience, nodes, restarts, progressed: now, hoped: now }
+        let (nodes, shards, restarts) = Default::default();
+        Self { patience, nodes, shards, restarts, progressed: now, hoped: now }
     }
 
     pub fn note(&mut self, node: NodeId, report: &Report, has_restarted: bool, now: Instant) {
@@ -90,6 +99,10 @@ impl Headway {
         if report.headway > effort.best {
             (effort.best, self.progressed, self.hoped) = (report.headway, now, now);
             self.restarts.clear();
+            for (&index, &count) in &report.shard_headway {
+                let best = self.shards.entry(index).or_default().entry(node).or_default();
+                *best = count.max(*best);
+            }
         } else if has_restarted {
             *self.restarts.entry(node).or_default() += 1;
         }
@@ -107,9 +120,17 @@ impl Tally<'_> {
         self.headway.nodes.values().map(|it| it.bricks_done).sum::<u64>() / self.copies as u64
     }
 
-    /// The sum of the nodes' [`Report::headway`]. It never falls.
+    /// The headway of the three nodes that are furthest with each shard. It never falls.
+    ///
+    /// Each attempt may choose other substitutes. If all their copies counted, a job that is stuck
+    /// at one shard would seem to advance for as long as some node lacked any of the others.
     pub fn headway(&self) -> u64 {
-        self.headway.nodes.values().map(|effort| effort.best).sum()
+        let needed = |nodes: &BTreeMap<NodeId, u64>| {
+            let mut counts = Vec::from_iter(nodes.values().copied());
+            counts.sort_unstable();
+            counts.into_iter().rev().take(QUORUM).sum::<u64>()
+        };
+        self.headway.shards.values().map(needed).sum()
     }
 
     fn open_tasks(&self) -> impl Iterator<Item = &Task> {
@@ -132,6 +153,7 @@ impl Tally<'_> {
             return Ok(());
         }
         self.check_restarts()?;
+        self.open_shards().try_for_each(|shard| self.check_parts(shard))?;
         let Headway { patience, progressed, hoped, .. } = self.headway;
         // A retry may need as long as a first try, so those that are under way are left to end.
         if self.open_tasks().any(Task::is_working) {
@@ -167,6 +189,33 @@ impl Tally<'_> {
             victims[..QUORUM].join(", ")
         );
         Err(self.stuck(error, Prospect::Deadly))
+    }
+
+    /// Fails if each replica of an upload's shard has been lost for a while, or lacks the same part.
+    fn check_parts(&self, Shard { plan, tasks, .. }: &Shard) -> Result<(), Halt> {
+        let ShardTask::Gather(manifest) = &plan.task else { return Ok(()) };
+        let Some(since) = self.now.checked_sub(self.headway.patience.for_retries) else {
+            return Ok(());
+        };
+        let (lost, others): (Vec<_>, Vec<_>) =
+            plan.sources.iter().partition(|it| self.roll.was_lost_by(it.id, since));
+        let is_sealed = |(&node, task): (&NodeId, &Task)| {
+            matches!(task.state, TaskState::Sealed(_)) && !self.roll.verdict(node).is_lost()
+        };
+        let Some(lost) = lost.first().filter(|_| !tasks.iter().any(is_sealed)) else {
+            return Ok(());
+        };
+        let lacks = |node: NodeId, part: &BrickId| {
+            let failure = tasks.get(&node).and_then(|task| task.failure.as_ref());
+            failure.is_some_and(|(error, parts)| {
+                error.kind == ErrorKind::Unavailable && parts.contains(part)
+            })
+        };
+        if !manifest.0.keys().any(|part| others.iter().all(|it| lacks(it.id, part))) {
+            return Ok(());
+        }
+        let error = error!(Unavailable, "node {} is not answering, and no other has it", lost.addr);
+        Err(self.stuck(error, Prospect::PartLost))
     }
 
     /// The most telling reason why the open shards are open.

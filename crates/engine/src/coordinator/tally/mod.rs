@@ -40,7 +40,7 @@ pub use self::{
 use super::{roll::Roll, shards::ShardPlan};
 use crate::{
     crosscheck::vote::{Ballot, Decision},
-    wire::{Outline, Outlook, Report, ShardTask, Suspects, TaskNumber, TaskState},
+    wire::{Descent, Outline, Outlook, Report, ShardTask, Suspects, TaskNumber, TaskState},
 };
 
 /// Why an attempt at a stage ends without finishing it.
@@ -80,6 +80,8 @@ struct Shard {
     decision: Decision<Outline>,
     /// How long the quickest node took.
     quickest: Option<Duration>,
+    /// Whether its keepers may vote from an earlier job's rows or copies.
+    keepers_may_reuse: bool,
 }
 
 pub struct Tally<'a> {
@@ -130,11 +132,15 @@ impl<'a> Tally<'a> {
             started: now,
             now,
         };
-        for (index, plan) in plans {
+        for (index, mut plan) in plans {
             let (voters, order) = (plan.voters.clone(), plan.task.clone());
             let keepers = Vec::from_iter(plan.stripe.iter().flat_map(|it| it.keepers().to_vec()));
             let (tasks, ballot, quickest) = Default::default();
-            let shard = Shard { plan, tasks, ballot, decision: Decision::Pending, quickest };
+            let keepers_may_reuse = plan.stripe.iter().any(|it| it.descent != Descent::New)
+                || keepers.iter().any(|keeper| plan.kept_on.contains(keeper));
+            plan.stripe.take_if(|it| it.descent == Descent::Remnant);
+            let decision = Decision::Pending;
+            let shard = Shard { plan, tasks, ballot, decision, quickest, keepers_may_reuse };
             tally.shards.insert(index, shard);
             voters.iter().for_each(|voter| tally.assign(index, voter, order.clone()));
             keepers.into_iter().for_each(|keeper| tally.assign_keeper(index, keeper));
@@ -149,6 +155,11 @@ impl<'a> Tally<'a> {
             self.roll.note_silence(peer.id, self.now);
             self.speeds.note_silence(peer.id, self.now);
         }
+    }
+
+    /// The nodes that have tasks.
+    pub fn workers(&self) -> impl Iterator<Item = &Peer> {
+        self.shards_of.keys().map(|&node| self.roll.peer(node))
     }
 
     fn shard(&mut self, index: u32) -> &mut Shard {

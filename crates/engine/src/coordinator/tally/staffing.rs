@@ -62,12 +62,13 @@ impl Tally<'_> {
     fn next_task(&self, shard: &Shard) -> Option<(Peer, ShardTask)> {
         let want = self.want(shard)?;
         let (order, racks) = (self.order(shard, want), self.racks());
-        let ShardPlan { sources, voters, heirs, .. } = &shard.plan;
+        let ShardPlan { sources, voters, heirs, kept_on, .. } = &shard.plan;
         let unfailed = self.live(shard).filter(|(_, it)| !it.has_failed());
         let unfailed = Vec::from_iter(unfailed.map(|(node, _)| node));
         let ranked = self.candidates(shard, want).into_iter().filter_map(|peer| {
             let is_repeat = self.would_repeat(shard, peer.id, &order)?;
-            let is_poor = (is_repeat, self.has_other_place(shard, peer.id));
+            let lacks_kept_work = want == Want::Maker && !kept_on.contains(&peer.id);
+            let is_poor = (is_repeat, lacks_kept_work, self.has_other_place(shard, peer.id));
             let is_outside = [sources, voters].map(|nodes| !nodes.contains(peer));
             let crowds = racks.crowds(peer.id, unfailed.iter().copied());
             let load = (self.further_tasks.get(&peer.id), self.loans.get(&peer.id));
@@ -120,7 +121,8 @@ impl Tally<'_> {
         match want {
             Want::Heir => self.unasked_heirs(shard).collect(),
             Want::Maker if !self.may_be_made_anywhere(shard) => {
-                sources.filter(|it| !self.has_other_place(shard, it.id)).collect()
+                let earlier = self.takers(shard).filter(|it| shard.plan.kept_on.contains(&it.id));
+                sources.filter(|it| !self.has_other_place(shard, it.id)).chain(earlier).collect()
             }
             Want::Maker | Want::Holder => sources.chain(self.takers(shard)).collect(),
         }
@@ -128,12 +130,15 @@ impl Tally<'_> {
 
     /// Until some node has shown that a shard can be made, it stays with its source, unless a node
     /// is still at it and only slow. One that has no source moves on, but not from one silent node
-    /// to the next, since it may be killing them.
+    /// to the next, since it may be killing them. An upload's moves on once a replica has failed at
+    /// it, since another node may reach the replicas that this one cannot.
     fn may_be_made_anywhere(&self, shard: &Shard) -> bool {
         let is_down = |it: &&Member| !it.alive || !self.answers(it.peer.id);
         shard.ballot.voters().len() > 0
             || self.has_keepers_outlived_holder(shard)
             || self.live(shard).any(|(node, task)| task.is_working() && self.is_replaced(node))
+            || matches!(shard.plan.task, ShardTask::Gather(_))
+                && shard.tasks.values().any(|task| task.failure.is_some())
             || shard.plan.task == ShardTask::Generate
                 && self.hopeful(shard).next().is_none()
                 && self.members.iter().filter(is_down).count() < MOST_VICTIMS

@@ -60,11 +60,13 @@ impl Tally<'_> {
 
     /// Whether too few nodes are storing a shard that has keepers. Their votes would settle it in the
     /// end, but they store nothing, and a node that starts only then would hold up the whole job.
+    /// Keepers that have it already vote early, so one writer is enough then, and the rest copy from it.
     pub(super) fn lacks_writer(&self, shard: &Shard) -> bool {
         let folds = |node| matches!(shard.tasks[&node].order, ShardTask::Fold(_));
         let sealed = self.live(shard).filter(|(_, it)| matches!(it.state, TaskState::Sealed(_)));
         let writers = self.hopeful(shard).filter(|&node| !folds(node)).count() + sealed.count();
-        shard.tasks.keys().copied().any(folds) && writers < self.copies_of(shard)
+        let wanted = if shard.keepers_may_reuse { 1 } else { self.copies_of(shard) };
+        shard.tasks.keys().copied().any(folds) && writers < wanted
     }
 
     /// If so, it was not the shard's cells that killed its holder.

@@ -35,6 +35,7 @@ fn tally(start: Instant) -> Tally<'static> {
         task,
         loan: Loan::new(),
         heirs: Vec::new(),
+        kept_on: Vec::new(),
     };
     let patience = Patience { for_retries: STAGE_STUCK, for_silence: STAGE_STUCK };
     let roll = Box::leak(Box::new(Roll::new(1)));
@@ -338,5 +339,17 @@ fn heirs_never_put_all_the_copies_in_one_rack() {
             asked.iter().for_each(|peer| tally.seal(peer.id.0, "right"));
         }
         assert_eq!(tally.holders_at_end(), Some(vec![1, 3, if is_down { 4 } else { 2 }]));
+    }
+}
+
+#[test]
+fn a_fourth_copy_of_a_shard_does_not_fill_the_budget() {
+    let mut tally = tally(Instant::now());
+    for (id, bricks, total) in [(0, 5, 5), (1, 5, 10), (2, 2, 12), (3, 5, 15), (4, 5, 15)] {
+        tally.meet(&peer(id), false);
+        let report =
+            Report { headway: bricks, shard_headway: [(0, bricks)].into(), ..Report::default() };
+        assert!(tally.report(NodeId(id), &report, tally.started).is_ok());
+        assert_eq!(tally.headway(), total);
     }
 }

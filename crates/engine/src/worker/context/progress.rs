@@ -252,9 +252,22 @@ impl RunProgress {
         *self.folded.lock() += 1;
     }
 
-    /// Notes that a brick has come to the end of a phase. Only the first time counts.
-    pub fn note_finished(&self, brick: BrickId, phase: Phase) {
-        self.finished.lock().insert((brick, phase));
+    /// See [`Report::reused_in_rows`]. They are reported with the end of their stripe's tasks.
+    pub fn note_reused_in_rows(&self, bricks: Vec<BrickId>) {
+        self.news.send_if_modified(|news| {
+            news.reused_in_rows.extend(bricks);
+            false
+        });
+    }
+
+    /// Notes that a shard's brick has come to the end of a phase. Only the first time counts.
+    pub fn note_finished(&self, shard: u32, brick: BrickId, phase: Phase) {
+        if self.finished.lock().insert((brick, phase)) {
+            self.news.send_if_modified(|news| {
+                *news.shard_headway.entry(shard).or_default() += 1;
+                false
+            });
+        }
     }
 
     pub fn enter(&self, brick: BrickId, phase: Phase) -> InPhase<'_> {

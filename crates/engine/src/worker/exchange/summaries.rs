@@ -37,7 +37,11 @@ pub async fn summarise<S: Send + 'static>(
     let (started, account) = (Instant::now(), context.resources.exchange_account());
     let state = context.local.in_steps(account, bytes, start(), poll_ready, advance).await?;
     account.add(Counter::SummariseMicros, started.elapsed().as_micros() as u64);
-    context.progress.note_finished(brick, Phase::Summarising);
+    context.progress.note_finished(
+        context.plan.layout().shard_of(brick),
+        brick,
+        Phase::Summarising,
+    );
     Ok(state)
 }
 

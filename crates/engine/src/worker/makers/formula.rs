@@ -16,7 +16,8 @@ use super::{
 };
 use crate::{
     Phase,
-    local::{Reservation, Row},
+    local::{Producer, Reservation, Row},
+    replicator::Copy,
     source::Lane,
     worker::{
         balance::PendingTerm,
@@ -101,7 +102,7 @@ impl FormulaMaker {
         Ok(Made { balance, imprint, ..placed.into_made(origin) })
     }
 
-    /// Computes all of a brick, and adds it to a row of parity at this place.
+    /// Adds a brick to a row of parity at this place. It computes all of it, unless this node has a copy.
     pub async fn fold(&self, brick: BrickId, row: &Row, place: usize) -> Result<Made> {
         let Context { local, plan, resources, progress, stripes, .. } = &*self.context;
         let preparing = Box::pin(async {
@@ -115,17 +116,23 @@ impl FormulaMaker {
         });
         let (_lane, (work, key, term, column_turn, _memory)) =
             stripes.enter(plan.layout().shard_of(brick), preparing).await?;
-        let purpose = Purpose::Output(plan.cells_of(brick));
-        let scans = column_turn.as_ref().map_or(&[][..], ColumnTurn::scans);
-        let (output, promised) = self.launch(work, purpose, None, scans).await?;
-        if let Some(column_turn) = column_turn {
-            self.exchange.hand_on(column_turn, promised);
-        }
+        let (tiles, origin): (Box<dyn Producer>, _) = match self.reuse.open(key).await {
+            Some(copy) => (Box::new(Copy::new(copy, None)), Origin::Linked),
+            None => {
+                let purpose = Purpose::Output(plan.cells_of(brick));
+                let scans = column_turn.as_ref().map_or(&[][..], ColumnTurn::scans);
+                let (output, promised) = self.launch(work, purpose, None, scans).await?;
+                if let Some(column_turn) = column_turn {
+                    self.exchange.hand_on(column_turn, promised);
+                }
+                (Box::new(output), Origin::New)
+            }
+        };
         let (_phase, form) =
             (progress.enter(brick, Phase::Computing), form_of(&self.context, brick));
-        let folded = row.fold((place, key), (form.dtype, form.tiling), Box::new(output)).await?;
+        let folded = row.fold((place, key), (form.dtype, form.tiling), tiles).await?;
         let (balance, imprint) = (term.complete(&folded.total_hashes), folded.imprint);
-        Ok(Made { balance, imprint, ..Made::new(folded.entry, Size::linked(0), Origin::New) })
+        Ok(Made { balance, imprint, ..Made::new(folded.entry, Size::linked(0), origin) })
     }
 
     /// Finds a brick's key, and what its carries add to the balance, without reading its cells.

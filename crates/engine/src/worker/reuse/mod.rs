@@ -9,7 +9,10 @@ use halocline_store::{Entry, Key, Size, parity::Attestation};
 
 pub use self::totals::StoredTotals;
 use super::context::{Context, Made, Origin, StoredBrick};
-use crate::local::{KeyLock, KeyLocks, WrittenRow};
+use crate::{
+    local::{KeyLock, KeyLocks, WrittenRow},
+    source::{OpenBrick, Source},
+};
 
 /// A brick that has its name in a shard of the output.
 pub struct Placed {
@@ -81,7 +84,7 @@ impl Reuse {
         self.link_from(StoredBrick { shard: from, entry }, shard, key).await
     }
 
-    /// The same for a row of parity. Its index names each member by its whole key, so
+    /// As [`Self::link`], for a row of parity. Its index names each member by its whole key, so
     /// the lineage must be the same too.
     pub async fn link_row(&self, shard: ShardId, key: Key) -> Option<WrittenRow> {
         let local = &self.context.local;
@@ -90,6 +93,14 @@ impl Reuse {
         let placed = self.link_from(StoredBrick { shard: from, entry }, shard, key).await?;
         let attestation = Attestation::from_hashes(&placed.total_hashes)?;
         Some(WrittenRow { entry, bytes: placed.size.stored, attestation })
+    }
+
+    /// Opens an earlier brick with the same cache key. None if there is no sound one.
+    pub async fn open(&self, key: Key) -> Option<OpenBrick> {
+        let Context { local, resources, .. } = &*self.context;
+        let (entry, shard) = local.store.find(key.cache_key)?;
+        self.approves(StoredBrick { shard, entry }).await.then_some(())?;
+        Source::new(local, shard, &[], resources.output_account()).open_here(entry).await.ok()
     }
 
     async fn link_from(&self, earlier: StoredBrick, shard: ShardId, key: Key) -> Option<Placed> {
