@@ -62,3 +62,8 @@ Real bands are megabytes, so this was the model's gap more than the real array's
 
 The model shows what is kept for each brick. Its bricks leave the budgets for cells almost empty, have eight tiles and not hundreds, and are too small for stored rims. So it does not show the peak with real ones.
 What a node knows of its bricks' names is outside `--memory`: the restart's 107 MiB over an empty node is 0.8 KB for each of 135,000.
+
+## A label that rotted twice
+
+In seeds 3700900073 and 3700900075, rot struck both lines of one disk's label. The node left that disk out, as it should, but only an operator could bring it back, so its garbage stayed.
+The two lines now mend each other, since the hash shows which choice is right at each byte where they differ.

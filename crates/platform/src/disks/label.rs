@@ -12,6 +12,8 @@ use crate::{Access, Disk, Host};
 
 const FILE: &str = "disks";
 const DRAFT: &str = ".disks";
+/// If both lines are damaged, every choice between them is tried at so many bytes.
+const MOST_DIFFERENCES: usize = 12;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Label {
@@ -35,13 +37,30 @@ struct Member {
 
 pub(super) fn read(disk: &dyn Disk) -> io::Result<Option<Label>> {
     let Some(bytes) = if_found(read_file(disk, FILE))? else { return Ok(None) };
+    let label = decode(&bytes);
+    label.map(Some).ok_or_else(|| io::Error::other(format!("its file {FILE:?} is damaged")))
+}
+
+fn encode(label: &Label) -> io::Result<String> {
+    let json = serde_json::to_string(label)?;
+    Ok(format!("{} {json}\n", Digest::of(json.as_bytes())).repeat(2))
+}
+
+fn decode(bytes: &[u8]) -> Option<Label> {
     let parse = |line: &[u8]| {
         let (hash, json) = str::from_utf8(line).ok()?.trim_end().split_once(' ')?;
         serde_json::from_str(json).ok().filter(|_| hash == Digest::of(json.as_bytes()).to_string())
     };
     let (first, second) = bytes.split_at(bytes.len() / 2);
-    let label = parse(first).or_else(|| parse(second));
-    label.map(Some).ok_or_else(|| io::Error::other(format!("its file {FILE:?} is damaged")))
+    let differences = (0..first.len()).filter(|&at| first[at] != second[at]);
+    let differences = Vec::from_iter(differences.take(MOST_DIFFERENCES));
+    let mix = |choice: usize| {
+        let mut line = first.to_vec();
+        let taken = differences.iter().enumerate().filter(|(bit, _)| choice >> bit & 1 == 1);
+        taken.for_each(|(_, &at)| line[at] = second[at]);
+        parse(&line)
+    };
+    (0..1 << differences.len()).find_map(mix).or_else(|| parse(second))
 }
 
 /// Fails if a disk has been emptied.
@@ -51,8 +70,7 @@ pub(super) fn look_for(disk: &dyn Disk) -> io::Result<()> {
 }
 
 fn write(disk: &dyn Disk, label: &Label) -> io::Result<()> {
-    let (file, json) = (disk.open(DRAFT, Access::Write)?, serde_json::to_string(label)?);
-    let text = format!("{} {json}\n", Digest::of(json.as_bytes())).repeat(2);
+    let (file, text) = (disk.open(DRAFT, Access::Write)?, encode(label)?);
     file.resize(0)?;
     file.write_at(text.as_bytes(), 0)?;
     file.sync()?;
@@ -180,4 +198,20 @@ pub(super) fn renew(given: &mut [Given], host: &dyn Host) -> Result<()> {
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_damaged_lines_mend_each_other_unless_they_lack_the_same_byte() {
+        let label = Label { owner: 1, disk: 2, starts: 3, members: Vec::new() };
+        let mut bytes = encode(&label).unwrap().into_bytes();
+        let half = bytes.len() / 2;
+        [1, 50, half + 32, half + 60].into_iter().for_each(|at| bytes[at] ^= 4);
+        assert!(decode(&bytes) == Some(label));
+        bytes[half + 1] ^= 1;
+        assert!(decode(&bytes).is_none());
+    }
 }
