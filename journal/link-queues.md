@@ -28,3 +28,11 @@ So the window no longer reacts to a shortfall. Only a rate under 35% of the peak
 | Pacing the senders | It needs a share of each link for each flow, and Linux still sends 64 KB at a time on a near link |
 | Narrow windows at all times | They cost wake-ups, and were not tried on a real network. A job that runs alone is left as it was |
 | Each node deciding from its own small jobs | One node with wide windows fills its senders' queues. So the leader tells all, in its replies to heartbeats |
+
+## What is left
+
+**The target of 1.5 times is missed.** Alone, those jobs' p95 was 46 ms, so it is 2.3 times beside one job and 3.3 beside four. The two runs of the chosen row kept their files in memory.
+The rig's `day` went from 378 ms alone and 930 beside, on a real disk, to 366 and 707 in memory. A small job's carries and halos still share a connection with cells, and a lane of their own is the next thing to try.
+
+**At loads of 130 to 195, these jobs took 4 to 50 s beside whole ones,** in four runs of four, and the leader changed in two. The old build took 0.6 s at a load of 120, and 10 s at 127 on five cores.
+So a starved machine does that to both. Whether narrow windows bring it on sooner is not known, since their CPU was not measured.

@@ -20,7 +20,7 @@ A sample of each output was checked. While compilers shared the rig's cores, the
   The same change prepares each next brick early, and has a holder give out indexes from memory. Those parts were not timed apart.
 - **The holders** (`coordinator/holders.rs`). The busiest sent 292 MB where 256 was fair, and now sends about 260. By itself that gained nothing for a cumsum, whose keepers started late.
 - **The throttle.** Five nodes in twelve received next to nothing in a job's first second. The catalog's write of the job opens a priority window on its five voters, which then took three stretches at a time.
-  Shared reading was never throttled, and now a relay is not. What that costs small jobs has not been timed.
+  Shared reading was never throttled, and now a relay is not. Small jobs are now protected by [narrow windows](link-queues.md).
 
 The busiest holder's share of a fair load, in a model of 12 nodes and 48 shards, over 20 seeds:
 

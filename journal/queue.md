@@ -53,6 +53,13 @@ By `perf`, on 30 nodes of a crowded machine, where the shares overlap:
 Each brick hands about a dozen steps of microseconds to other threads: the manifest, the index, the draft, the pass, the write, its sync and name, two folders' syncs and a last look.
 Nothing was changed, and the cost is the same: 55 and 49 ms at 985bb77, and 56 and 51 now.
 
+Fewer hand-overs gained little, and were not kept. Short carries and fingerprints were worked out on the async thread, one task sealed a shard, and a pool woke the thread that had rested last.
+On 50 nodes in memory, with 20 clients and in turn, a job went from 60, 61, 61 and 61 ms to 56, 53, 51 and 52. In three later rounds on a busier machine, the mean went only from 54 to 50, and the pool's change alone gave 53.
+On ext4 without a journal, making a folder and two files for each shard is a fifth of the CPU, mostly in the kernel's search for an inode that was not deleted lately.
+
+`python -m crowd BINARY clients 100`, on eight cores and in memory, gave 109, 105 and 103 jobs a second at 60, 600 and 60 clients, after a first round of 113. That is 93% of the peak.
+At 85edf82c, which has the same queue, it gave 97, 86 and 117, which is 74%. The rounds at 600 clients named 205 and 162 substitutes.
+
 ## Next steps
 
 - Time the crowd on a quiet machine, warm and for a minute, and sweep the room.

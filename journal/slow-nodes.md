@@ -130,10 +130,19 @@ Among twelve real one-core machines, one had about half the CPU, but read its di
 The projection divided a sound node's time for a brick by that pace, although sound nodes' cores are partly idle. A node that its cores hold up is now replaced only if its finished bricks also show it to be a fifth late, or half with stripes.
 Only a unit test shows this. Workers still go round such a node, which costs some second reading.
 
+## Small jobs' p99
+
+Milliseconds for ten one-brick jobs a second on the rig's `even`, in two runs of 180 and 150 jobs, at loads of about 80 and 150. The fault came after 4 s, and every answer was checked.
+
+| | A disk stalls | A node is paused | The leader is paused | The leader is killed |
+|---|---|---|---|---|
+| p99 | 187, 171 | 391, 355 | 450, 593 | 381, 387 |
+| The longest | 252, 279 | 575, 542 | 744, 907 | 431, 775 |
+
 ## What to do next
 
 1. **Read less beside a slow node.** A substitute borrows from a replica's disk, and should share its reading. Why the others also share less is not known. Move a slow node's queued votes a few at a time, too.
-2. **Cancel the loser of a race for a shard.** A worker has no way to stop one task.
+2. **Cancel the loser of a race for a shard.** A worker has no way to stop one task. In one trace, a slow keeper of a dissolved stripe went on to take all 285 MB of its source.
 3. **Leave a slow node the shards that it can finish.** That needs the same. Twelve shards over eleven nodes give one of them two, which alone is 1.17 times the healthy time.
 4. **Remember between jobs.** Each job finds the node again, stripes are planned with no regard to it, and reads outside jobs avoid it only for 2 s after one. `status` names it only once a large job has committed.
 5. **Judge a mean's cores.** Their rate counts only work on the output, of which a mean has almost none.
