@@ -28,12 +28,12 @@ All were right, except as the table says.
 | Checks of quotas | 8 | 8 |
 | Seawater, regions, bins, regridding and other analyses | 1,128 | 502 |
 | A transposition, a scalar selection and a reduction | **120 of 180** | 180 |
-| Random chains of up to five steps, with a transposition or a coarsening | The same bug showed | 4,043 |
+| Random chains of up to four steps, with a transposition or a coarsening | The same bug showed | 4,043 |
 | Coarsened or transposed plans, run again after appends and region writes | | 1,416 |
 
 - **The chains** drew from over 30 kinds of step, on arrays of two to four dimensions. Each also had the same bits, labels and chunks as on 85edf82c. Both builds refused 25 more.
-- **The 36 resubmits** followed 9 failed jobs, 10 cancelled ones and 17 that had committed. Each of the last 27 counted every brick as reused.
-- **A job is sometimes slow to fail** when all but the catalog's five voters are killed. Of five timed runs on 12 nodes, four failed in 17 or 18 s and one in 133 s. Two other jobs were cancelled after 40 and 60 s. The cause was not found.
+- **The 36 resubmits** followed 9 failed jobs, 9 cancelled ones and 18 that had committed. Each of the last 27 counted every brick as reused.
+- **A job is sometimes slow to fail** when all but the catalog's five voters are killed. Of five timed runs on 12 nodes, four failed in 17 or 18 s and one in 133 s. Two other jobs were cancelled after 40 and 60 s. All seven ran before 31711fa4, and the cause was not sought.
 
 The second model also ran all of these on a trial build with the tally's cheaper recount and the even number of stripes for each keeper. All were right.
 
@@ -64,4 +64,4 @@ The simulator's decoder does not assert that a tripled place's three copies are 
 - The disks were in memory, so syncing was checked only by reading. No power was cut.
 - No run had a partition, lost messages, a miscalculating node, racks, or several disks on a node.
 - Arrays had at most about 80 MB. Small bricks and settings sent them down the paths of large jobs.
-- Neither model ran the test suite, the simulator or the history check.
+- The test suite, the simulator and the history check were no part of these runs.
