@@ -41,6 +41,10 @@ impl<T: Copy + Eq> Ballot<T> {
         self.0.insert(voter, (vote, suspects.get(&voter).copied()));
     }
 
+    pub fn holds(&self, voter: NodeId, vote: Vote<T>) -> bool {
+        self.0.get(&voter).is_some_and(|(cast, _)| *cast == vote)
+    }
+
     pub fn has_voted(&self, node: NodeId) -> bool {
         self.0.contains_key(&node)
     }

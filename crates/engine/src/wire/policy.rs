@@ -12,7 +12,7 @@ use super::RunId;
 pub type Suspects = BTreeMap<NodeId, Sanction>;
 
 /// What one node found.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Vote<T> {
     pub value: T,
     /// Whether it used any of that node's earlier work, which no vote may ever have confirmed.

@@ -28,7 +28,7 @@ use std::{
     time::Duration,
 };
 
-use halocline_catalog::Member;
+use halocline_catalog::{Member, Racks};
 use halocline_core::{BrickId, Error, NodeId, Peer};
 use tokio::time::Instant;
 
@@ -88,6 +88,9 @@ pub struct Tally<'a> {
     roll: &'a mut Roll,
     copies: usize,
     members: Arc<Vec<Member>>,
+    /// The members' racks, with the limits for copies and for stripes.
+    racks: Racks,
+    stripe_racks: Racks,
     suspects: Suspects,
     shards: BTreeMap<u32, Shard>,
     /// The shards that are not finished.
@@ -116,10 +119,13 @@ impl<'a> Tally<'a> {
         patience: Patience,
         now: Instant,
     ) -> Self {
+        let racks = Racks::for_members(&members, copies);
         let mut tally = Self {
             roll,
             copies,
             members,
+            stripe_racks: racks.clone().for_stripes(),
+            racks,
             suspects,
             shards: BTreeMap::new(),
             open: plans.keys().copied().collect(),
@@ -204,7 +210,9 @@ impl<'a> Tally<'a> {
     /// A report replaces all the node's earlier receipts, so they always cite its present incarnation.
     pub fn report(&mut self, node: NodeId, report: &Report, now: Instant) -> Result<(), Halt> {
         self.now = now;
+        let verdict = self.roll.verdict(node);
         let has_restarted = self.roll.note_answer(node, report.incarnation, now);
+        let has_new_verdict = verdict != self.roll.verdict(node);
         self.headway.note(node, report, has_restarted, now);
         self.speeds.note(node, report, now);
         let mut refusal = None;
@@ -226,11 +234,16 @@ impl<'a> Tally<'a> {
                 }
                 _ => {}
             }
-            (task.state, task.lacks_source) = (state, report.lost_sources.contains(&index));
+            let lacks_source = report.lost_sources.contains(&index);
+            let mut has_news = (&task.state, task.lacks_source) != (&state, lacks_source);
+            (task.state, task.lacks_source) = (state, lacks_source);
             if let Some(&vote) = report.votes.get(&index) {
+                has_news |= !shard.ballot.holds(node, vote);
                 shard.ballot.cast(node, vote, &self.suspects);
             }
-            self.count(index);
+            if has_news || has_new_verdict {
+                self.count(index);
+            }
         }
         refusal.map_or(Ok(()), |error| Err(self.stuck(error, Prospect::Failed)))
     }
@@ -262,6 +275,8 @@ impl<'a> Tally<'a> {
         now: Instant,
     ) -> Result<BTreeSet<Peer>, Halt> {
         self.roll.note_members(&members, now);
+        self.racks = Racks::for_members(&members, self.copies);
+        self.stripe_racks = self.racks.clone().for_stripes();
         (self.members, self.now) = (members, now);
         self.speeds.judge(now);
         self.open.clone().into_iter().for_each(|index| self.count(index));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use halocline_catalog::{Racks, Receipt};
+use halocline_catalog::Receipt;
 use halocline_core::{NodeId, Peer};
 
 use super::{Shard, Tally};
@@ -47,10 +47,6 @@ impl Tally<'_> {
         self.holders(shard).filter(|(node, _)| self.roll.verdict(*node) == Verdict::Sound)
     }
 
-    pub(super) fn racks(&self) -> Racks {
-        Racks::for_members(&self.members, self.copies)
-    }
-
     /// Notes whether a shard is finished. A tied one is left alone, while the others go on, since
     /// their votes may show who is wrong.
     pub(super) fn count_receipts(&mut self, index: u32) {
@@ -84,7 +80,7 @@ impl Tally<'_> {
         });
         // The heirs lack the members that are leaving, which may be the only ones in some rack.
         if nodes.len() > self.copies && !shard.plan.heirs.is_empty() {
-            let surplus = self.racks().thin(&mut nodes);
+            let surplus = self.racks.thin(&mut nodes);
             nodes.extend(surplus.into_iter().rev());
         }
         let holders = nodes.get(..self.copies)?.iter().map(|&node| self.holder(node)).collect();

@@ -61,7 +61,7 @@ impl Tally<'_> {
 
     fn next_task(&self, shard: &Shard) -> Option<(Peer, ShardTask)> {
         let want = self.want(shard)?;
-        let (order, racks) = (self.order(shard, want), self.racks());
+        let (order, racks) = (self.order(shard, want), &self.racks);
         let ShardPlan { sources, voters, heirs, kept_on, .. } = &shard.plan;
         let unfailed = self.live(shard).filter(|(_, it)| !it.has_failed());
         let unfailed = Vec::from_iter(unfailed.map(|(node, _)| node));

@@ -119,8 +119,7 @@ impl Tally<'_> {
     pub(super) fn finish_stripe(&self, plan: &StripePlan) -> Option<Vec<(u32, Finished)>> {
         let keepers = plan.keepers();
         let mut places = Vec::<(NodeId, Sealed)>::new();
-        let (racks, mut taken) =
-            (self.racks().for_stripes(), BTreeSet::from_iter(keepers.to_vec()));
+        let (racks, mut taken) = (&self.stripe_racks, BTreeSet::from_iter(keepers.to_vec()));
         for member in self.members_of(plan) {
             let (node, sealed) = self.receipts(member).find(|&(node, sealed)| {
                 let covers = |&keeper: &NodeId| {
