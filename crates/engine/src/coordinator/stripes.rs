@@ -21,7 +21,10 @@ use crate::{
 };
 
 /// More would save little disk, and make repair slower still.
-const MOST_MEMBERS: usize = 8;
+const USUAL_MEMBERS: usize = 8;
+/// A stripe may be this wide or this narrow, if that evens out the keepers' work.
+const MOST_MEMBERS: usize = 10;
+const FEW_MEMBERS: usize = 4;
 /// The nodes outside a stripe, which can take over from two that are lost.
 const SPARES: usize = 2;
 /// The narrowest stripe has two members.
@@ -30,6 +33,8 @@ pub const LEAST_NODES: usize = 2 + Stripe::PARITIES + SPARES;
 const CORES_A_LANE: usize = 8;
 /// How often every pair of stripes is evened out.
 const SWEEPS: usize = 8;
+/// About one deal in forty leaves some node a stripe too many to keep, so the best of these is taken.
+const DEALS: usize = 4;
 
 /// A shard that may go into a stripe.
 #[derive(Clone)]
@@ -158,12 +163,19 @@ fn plan(
     let holders = holders::choose(shards.iter().map(|shard| (shard.bytes, &shard.nodes[..])));
     shards.iter_mut().zip(holders).for_each(|(shard, holder)| shard.nodes = vec![holder]);
     // Stripes stay within groups of nodes, so that three losses seldom meet in one.
-    let groups = (nodes.len() / (MOST_MEMBERS + Stripe::PARITIES + SPARES)).max(1);
+    let groups = (nodes.len() / (USUAL_MEMBERS + Stripe::PARITIES + SPARES)).max(1);
     let drafts = (0..groups).flat_map(|group| {
-        let group = Vec::from_iter(nodes.iter().copied().skip(group).step_by(groups));
-        let mut drafts = deal(&shards, &group, racks);
-        even_out(&mut drafts, racks);
-        choose_keepers(&mut drafts, &group, racks);
+        let pairs = nodes.chunks(Stripe::PARITIES).skip(group).step_by(groups);
+        let mut group = Vec::from_iter(pairs.flatten().copied());
+        let deals = (0..DEALS.min(group.len())).map(|_| {
+            let mut drafts = deal(&shards, &group, nodes.len().saturating_sub(SPARES), racks);
+            even_out(&mut drafts, racks);
+            choose_keepers(&mut drafts, &group, racks);
+            group.rotate_left(1);
+            let kept = |node| drafts.iter().filter(|it| it.keepers.contains(node)).count();
+            (group.iter().map(kept).max(), drafts)
+        });
+        let (_, drafts) = deals.min_by_key(|&(most_kept, _)| most_kept).unwrap_or_default();
         drafts.into_iter().filter(|draft| draft.keepers.len() == Stripe::PARITIES)
     });
     let finish = |(number, mut draft): (u32, Draft)| {
@@ -174,17 +186,22 @@ fn plan(
     (0..).zip(drafts).map(finish).collect()
 }
 
-/// Deals the shards that a group holds into as few stripes as they fit in.
-fn deal(shards: &[Candidate], group: &[NodeId], racks: &Racks) -> Vec<Draft> {
+/// Deals the shards that a group holds into stripes, of which its nodes can keep equally many.
+fn deal(shards: &[Candidate], group: &[NodeId], most_places: usize, racks: &Racks) -> Vec<Draft> {
     let mut apart = group.to_vec();
     racks.thin(&mut apart);
-    let places = apart.len().min(group.len().saturating_sub(SPARES));
+    let places = apart.len().min(most_places);
     let width = places.saturating_sub(Stripe::PARITIES).clamp(1, MOST_MEMBERS);
     let held = |node: NodeId| shards.iter().filter(move |shard| shard.holder() == node);
     let counts = || group.iter().map(|&node| held(node).count());
-    let count = counts().fold(counts().sum::<usize>().div_ceil(width), usize::max);
+    let total: usize = counts().sum();
+    let fewest = total.div_ceil(width);
+    let kept_by_each = (Stripe::PARITIES * fewest).div_ceil(group.len().max(1));
+    let most = kept_by_each * group.len() / Stripe::PARITIES;
+    let count = counts().fold(total / FEW_MEMBERS, usize::max).clamp(fewest, most);
     let mut drafts = vec![Draft::default(); count];
-    for shard in group.iter().flat_map(|&node| held(node)) {
+    // A node that had a shard in every stripe could keep none.
+    for shard in group.iter().flat_map(|&node| held(node).take(most.saturating_sub(kept_by_each))) {
         let has_room =
             |it: &&mut Draft| it.members.len() < width && it.admits(shard.holder(), None, racks);
         let emptiest = drafts.iter_mut().filter(has_room).min_by_key(|it| it.members.len());
@@ -315,6 +332,21 @@ mod tests {
             let fair = shards.iter().map(|shard| shard.bytes).sum::<u64>() / 12;
             assert!(held.iter().all(|&bytes| bytes < fair * 106 / 100), "{held:?}");
             assert!(kept.iter().all(|&bytes| bytes < 2 * fair * 102 / 100), "{kept:?}");
+        }
+    }
+
+    #[test]
+    fn no_keeper_has_much_more_than_its_share_on_any_number_of_nodes() {
+        for count in (6..40).chain([100, 301, 1000]) {
+            let (nodes, shards) = (Vec::from_iter((0..count).map(NodeId)), shards(count, count));
+            let mut kept = vec![0; nodes.len()];
+            for (stripe, places) in plan(shards.clone(), &nodes, &Racks::default(), 1) {
+                let bytes: u64 = stripe.members.iter().map(|&it| shards[it as usize].bytes).sum();
+                places[stripe.members.len()..].iter().for_each(|it| kept[it.0 as usize] += bytes);
+            }
+            let fair = 2 * shards.iter().map(|shard| shard.bytes).sum::<u64>() / count;
+            assert!(kept.iter().sum::<u64>() > fair * count * 95 / 100, "{count}: {kept:?}");
+            assert!(kept.iter().all(|&bytes| bytes < fair * 115 / 100), "{count}: {kept:?}");
         }
     }
 }
