@@ -119,13 +119,18 @@ Each change was timed cold on 947 MB, with the same threads, in turn with the bu
 
 | Case | Cause | Change | Seconds before | After |
 |---|---|---|---|---|
+| `coarsen` | Five stages, two readings, and totals as large as the source | One operator, on a coarser grid | 0.98 to 1.22 | 0.15 to 0.19 |
 | `regrid` | Each map gathered and parsed the matrix, and its results were stored as float64 | A pass makes one copy of an input that its lines share, and the kernel parses that once. Results are rounded before they are stored | 1.00 to 1.67 | 0.58 to 0.85 |
 | `regions` | Each map gathered the regions, and searched for their bins | The same sharing. CPU fell from 2.5 to 1.8 s | 0.46 to 0.52 | 0.32 to 0.49 |
 | `transpose` | Every cell moved before it was reduced | The planner reduces first, if the reduced axes keep their order | 0.46 to 0.64 | 0.18 to 0.24 |
 | `sigma0` | Land went through the polynomial | It is skipped. A quarter of these cells are land | 0.49 to 0.60 | 0.40 to 0.47 |
 | `points` | Local tiles were read one by one | They are read ahead. This gained nothing for `regions` on so fast a disk | 0.08 to 0.18 | 0.05 to 0.08 |
 
-The first two rows include a change that was not timed alone: a tile that is taken whole, and once, is no longer cached. Dask never moved a transposition's cells either, so `roll` was added to time a real move.
+The rows for `regrid` and `regions` include a change that was not timed alone: a tile that is taken whole, and once, is no longer cached. Dask never moved a transposition's cells either, so `roll` was added to time a real move.
+
+`Action::Blocks` has an input that is finer than its grid, in tiles that are stretched by the windows. So a pass treats it as a map, and gathers needed no change. The coarse grid numbers its bricks as the source's does, so each is made on the nodes
+that have its cells. That fails if a window does not nearly divide a brick, or after a selection. Reductions by groups are then still used, unless their totals would be as large as the cells. With three copies on five nodes, and a busy machine,
+a mean of 4 by 4 went from 7.8 to 10.6 s down to 0.53 to 0.73, one of 3 by 3 from 11.4 to 12.0 down to 0.78 to 0.84, and a maximum of eight days from 1.6 to 4.0 down to 0.65 to 0.82.
 
 These gained too little:
 
@@ -144,7 +149,7 @@ This is the whole table, cold and in seconds, with three runs of each side in tu
 | `roll` | 0.02 0.02 0.02 | 0.02 0.02 0.02 | | 0.65 0.71 0.64 | 1.81 1.03 2.41 | 2.8 |
 | `mask` | 0.04 0.03 0.03 | 0.02 0.02 0.01 | 0.23 0.17 0.16 | 0.18 0.21 0.14 | 0.55 0.92 0.66 | 3.7 |
 | `points` | 0.03 0.03 0.03 | 0.01 0.01 0.01 | 0.21 0.13 0.15 | 0.12 0.11 0.11 | 0.09 0.09 0.07 | 0.8 |
-| `coarsen` | 0.10 0.09 0.09 | 0.36 0.06 0.05 | 1.94 1.90 1.72 | 1.94 1.90 1.72 | 2.40 2.34 2.18 | 1.2 |
+| `coarsen` | 0.02 0.03 0.02 | 0.41 0.07 0.06 | 1.94 1.90 1.72 | 0.19 0.18 0.18 | 1.94 1.91 1.43 | 10.6 |
 | `interp` | 0.05 0.05 0.03 | 0.21 0.05 0.03 | 1.11 1.01 0.81 | 0.81 1.02 0.95 | 3.53 2.62 1.83 | 2.8 |
 | `quantile` | 0.04 0.03 0.03 | 0.03 0.02 0.03 | 1.31 1.73 1.34 | 1.36 1.16 1.54 | 13.19 12.07 13.73 | 9.7 |
 | `pooled` | 0.17 0.16 0.14 | 1.02 0.48 0.41 | 3.40 2.59 2.83 | 2.95 3.22 2.83 | 18.14 17.36 12.34 | 5.9 |
@@ -159,14 +164,14 @@ This is the whole table, cold and in seconds, with three runs of each side in tu
 | `regrid` | 0.15 0.07 0.07 | 0.04 0.04 0.03 | 1.33 1.48 1.48 | 1.67 1.24 1.30 | 2.61 3.67 2.33 | 2.0 |
 
 **The load rose from 32 to 87 in that run, which hurts Dask more.** At a load of 29, some cases were run again. The ratios were then 0.9 for `points`, 1.3 for `regrid`, 1.4 for `ewm`, 1.4 for `regions` beside Dask's best runs, 1.6 for
-`sigma0`, 1.8 for `exp`, 2.1 for `interp` and 3.7 for `transpose`. So the first six of those do not count as twice as fast. On 6 MB, committing a job and reading its result take about 25 ms, which is as long as Dask takes for most of these.
+`sigma0`, 1.8 for `exp`, 2.1 for `interp` and 3.7 for `transpose` and `coarsen`. So the first six of those do not count as twice as fast. On 6 MB, committing a job and reading its result take about 25 ms, which is as long as Dask takes for most of these.
 
 ## Next
 
 `docs/recipes.md` has the main calculation of 27 of the workflows, on small made-up data. That count is the implementer's. Three of them have one change: `diff` and `rolling` for xgcm, a `reset` for xclim's runs,
 and two stored factors for `SA_from_SP`. The other three need a t distribution, an SVD, and plans of over 256 steps.
 
-1. `coarsen` reads its source twice for a mean over several dimensions, and takes five stages.
+1. `coarsen` still takes several stages for integers, for blocks of over 256 cells, and for longer windows that are out of step with the bricks, such as 10 by 10.
 2. **`bins` and `regrid` spend most of their time fetching.** A reduction by keys would keep `bins` on the source's bricks. `regrid` takes the whole source for each band, and a third of its time goes on moving its results
    to an ordinary grid. `rolling_exp`'s mean is three scans and three passes, and seawater's polynomials use no vectors.
 3. A shuffle of a long axis fetches each tile for many bricks: one of 20,000 steps read about 25 times its source. Narrowing the tiles first, as for lines, should bound that.

@@ -4,10 +4,10 @@ use std::{collections::BTreeSet, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DType, Gather, Layout, Lines, Map, Reduce, Region, Scan, Stencil, Table};
+use crate::{Blocks, DType, Gather, Layout, Lines, Map, Reduce, Region, Scan, Stencil, Table};
 
-/// Operations on one grid. Every operator's cells are in that grid's coordinates, so each brick of
-/// an operator is computed on the nodes that store that brick of the grid.
+/// Operations on one grid. An operator's cells are in that grid's coordinates, unless they go into
+/// [`Blocks`]. So each brick of an operator is computed on the nodes that store that brick of the grid.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Formula {
     /// The index of the job's source from which the stage takes its replicas, and usually its layout.
@@ -52,6 +52,8 @@ pub enum Action {
     Reduce(Reduce),
     /// A function of the same whole line of each input.
     Lines(Lines),
+    /// Totals of blocks of an input that is finer than the grid.
+    Blocks(Blocks),
 }
 
 /// An array on the replicas' disks.
@@ -115,11 +117,20 @@ impl Formula {
         })
     }
 
+    /// The operator whose blocks this one's cells go into, if they are finer than the grid.
+    pub fn blocks_above(&self, operator: usize) -> Option<(usize, &Blocks)> {
+        self.operators.iter().enumerate().find_map(|(place, above)| match &above.action {
+            Action::Blocks(blocks) if self.in_pass(&above.inputs).contains(&operator) => {
+                Some((place, blocks))
+            }
+            _ => None,
+        })
+    }
+
     /// The smallest box of the grid that holds all of its work.
     pub fn extent(&self) -> Region {
-        self.operators
-            .iter()
-            .fold(self.root().wanted.clone(), |all, operator| all.hull(&operator.wanted))
+        let on_grid = (0..self.operators.len()).filter(|&it| self.blocks_above(it).is_none());
+        on_grid.fold(self.root().wanted.clone(), |all, it| all.hull(&self.operators[it].wanted))
     }
 }
 
@@ -135,6 +146,7 @@ impl Operator {
             }
             Action::Stencil(stencil) => stencil.reads(&self.domain, &self.wanted),
             Action::Lines(lines) => lines.reads(&self.domain, &self.wanted),
+            Action::Blocks(blocks) => blocks.reads(&self.domain, &self.wanted),
             Action::Reduce(reduce) => along(reduce.axis, self.domain.0[reduce.axis].clone()),
         }
     }

@@ -7,6 +7,7 @@
 //! - A [`Layout`] says how it is stored: bricks made of tiles, and dealt into shards.
 //! - A list of [`Step`]s is what a user asks for. The planner turns it into a [`Program`] of [`Stage`]s.
 
+mod blocks;
 mod canvas;
 mod counters;
 mod dtype;
@@ -42,6 +43,7 @@ mod stripe;
 mod tree;
 mod weight;
 
+pub use blocks::Blocks;
 pub use canvas::Canvas;
 pub use counters::{Combine, Counter, Counters};
 pub use dtype::DType;

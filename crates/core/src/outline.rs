@@ -25,7 +25,8 @@ impl Operator {
                     | StencilKind::Gradient { .. }
                     | StencilKind::Stack(_),
                 ..
-            }) => Digest::by_names(&(&self.action, self.domain.start())),
+            })
+            | Action::Blocks(_) => Digest::by_names(&(&self.action, self.domain.start())),
             action => Digest::by_names(action),
         };
         Digest::by_names(&(action, self.action.revision(), self.dtype))
@@ -39,7 +40,12 @@ impl Action {
         match self {
             Self::Map(map) => map.revision(),
             Self::Stencil(stencil) => stencil.revision(),
-            Self::Read(_) | Self::Gather(_) | Self::Scan(_) | Self::Reduce(_) | Self::Lines(_) => 1,
+            Self::Read(_)
+            | Self::Gather(_)
+            | Self::Scan(_)
+            | Self::Reduce(_)
+            | Self::Lines(_)
+            | Self::Blocks(_) => 1,
         }
     }
 }

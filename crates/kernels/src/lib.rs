@@ -8,10 +8,12 @@
 //! - A [`Reducer`] totals groups of cells along an axis, one [`Tally`] of tiles at a time.
 //! - [`map`] applies a function to single cells, and [`gather`] spreads a table over a grid.
 //! - A [`LineKernel`] gives quantiles, fits and the like of whole lines.
+//! - A [`BlockKernel`] totals small blocks of cells.
 //! - [`stencil`] computes a tile from the window around it.
 //! - A [`Generator`] makes synthetic ocean temperatures.
 //! - [`tile`] hashes, encodes and decodes the cells that are stored or sent.
 
+mod blocks;
 mod buffer;
 mod float;
 mod gather;
@@ -25,6 +27,7 @@ mod stencil;
 pub mod tile;
 mod transpose;
 
+pub use blocks::BlockKernel;
 pub use buffer::Aligned;
 pub use float::canonicalise;
 pub use gather::gather;

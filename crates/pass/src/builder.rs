@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use halocline_core::{Action, Formula, Layout, Region, Tiling};
-use halocline_kernels::LineKernel;
+use halocline_kernels::{BlockKernel, LineKernel};
 
 use crate::{
     Halo, Pass, ScanStart, Table, TileSource,
@@ -61,7 +61,7 @@ pub enum Input {
     Stored(Box<dyn TileSource>),
     /// A gather takes its table.
     Table(Table),
-    /// A map or a function of lines takes nothing.
+    /// A function of cells, lines or blocks takes nothing.
     Nothing,
     /// A scan takes what came before the brick.
     Scan(ScanStart),
@@ -76,7 +76,7 @@ pub enum Input {
 pub struct Demand {
     /// The cells that it must make. They are whole slabs.
     pub cells: Region,
-    /// The times that the windows around those cells reach, if it is a stencil. Otherwise these are
+    /// The times that the windows or the blocks of those cells reach. If it has neither, these are
     /// the times of the cells themselves.
     pub window_times: Range<u64>,
 }
@@ -118,15 +118,24 @@ impl Builder {
         }
     }
 
+    /// How an operator's part of the brick is cut.
+    fn tiling(&self, operator: usize, cells: &Region) -> Tiling {
+        let Some((above, blocks)) = self.formula.blocks_above(operator) else {
+            return self.layout.tiling(cells);
+        };
+        blocks.tiles_read(&self.formula.operators[above].domain, &self.extents[&above].tiling)
+    }
+
     /// What is needed of an operator whose part of the brick is `cells`. Every operator that reads
     /// it must have been added.
     pub fn demand(&self, operator: usize, cells: &Region) -> Demand {
         let (this, time) = (&self.formula.operators[operator], self.layout.time_axis);
-        let cells = whole_slabs(&self.layout.tiling(cells), time, self.times[&operator].clone());
+        let cells = whole_slabs(&self.tiling(operator, cells), time, self.times[&operator].clone());
         let window_times = match &this.action {
             Action::Stencil(stencil) => {
                 hull(stencil.window(&this.domain, &cells).parts.iter().map(|(part, _)| part), time)
             }
+            Action::Blocks(blocks) => blocks.reads(&this.domain, &cells).0[time].clone(),
             _ => cells.0[time].clone(),
         };
         Demand { cells, window_times }
@@ -139,7 +148,7 @@ impl Builder {
         let (this, time) = (&self.formula.operators[operator], self.layout.time_axis);
         let mut reads = self.demand(operator, cells).window_times;
         let mut extent =
-            Extent { tiling: self.layout.tiling(cells), skipped: 0, is_totalled: false };
+            Extent { tiling: self.tiling(operator, cells), skipped: 0, is_totalled: false };
         for axis in shared_axes(&self.formula, operator) {
             extent.tiling.region.0[axis].end = cells.0[axis].start + 1;
         }
@@ -153,6 +162,10 @@ impl Builder {
                 let len = this.domain.cells_over(lines.first_axis(cells)..cells.rank());
                 let types = this.inputs.iter().map(|&input| self.formula.operators[input].dtype);
                 TileMaker::Lines(LineKernel::new(lines, len as usize).into(), types.collect())
+            }
+            (Action::Blocks(blocks), Input::Nothing) => {
+                let input = self.formula.input_of(operator).dtype;
+                TileMaker::Blocks(BlockKernel::new(blocks, input, &this.domain).into())
             }
             (Action::Map(map), Input::Nothing) => TileMaker::Map(map.clone()),
             (Action::Scan(scan), Input::Scan(start)) => {

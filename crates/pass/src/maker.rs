@@ -4,7 +4,7 @@ use std::task::{Poll, ready};
 
 use bytes::Bytes;
 use halocline_core::{DType, Function, Map, Operator, Region, Result, copy_cells, error};
-use halocline_kernels::LineKernel;
+use halocline_kernels::{BlockKernel, LineKernel};
 
 use crate::{FinishedScan, Table, Tile, TileSource, scan::Lanes, stencil::Windows};
 
@@ -17,6 +17,7 @@ pub enum TileMaker {
     Stencil(Box<Windows>),
     /// With the type of each input.
     Lines(Box<LineKernel>, Vec<DType>),
+    Blocks(Box<BlockKernel>),
     /// A reduction's results, in boxes.
     Results(Vec<(Region, Bytes)>),
 }
@@ -47,6 +48,9 @@ impl TileMaker {
                 let inputs =
                     types.iter().zip(inputs).map(|(&dtype, it)| (dtype, &it.region, &it.cells[..]));
                 kernel.run(&Vec::from_iter(inputs), operator.dtype, &mut output.cells);
+            }
+            Self::Blocks(kernel) => {
+                kernel.run(&inputs[0].region, &inputs[0].cells, &mut output.cells)
             }
             Self::Results(boxes) => {
                 let size = operator.dtype.size();

@@ -80,11 +80,15 @@ impl Pass {
     /// The memory that it will need.
     pub fn memory(&self) -> Memory {
         let mut memory = Memory { tiles: self.schedule.bytes, tables: 0, arriving: 0 };
-        for maker in self.makers.values() {
+        for (operator, maker) in &self.makers {
             match maker {
                 TileMaker::Read(source) => memory.arriving += source.memory_bytes(),
                 TileMaker::Gather(table) => memory.tables += table.memory_bytes(),
                 TileMaker::Lines(kernel, types) => memory.tiles += kernel.memory_bytes(types.len()),
+                TileMaker::Blocks(kernel) => {
+                    memory.tiles +=
+                        kernel.memory_bytes(self.extents[operator].tiling.largest_tile())
+                }
                 _ => {}
             }
         }
@@ -162,7 +166,7 @@ impl Pass {
         let operator = &formula.operators[step.operator];
         let region = extents[&step.operator].tiling.tile(&step.position);
         let bounds = match operator.action {
-            Action::Stencil(_) | Action::Lines(_) => &operator.domain,
+            Action::Stencil(_) | Action::Lines(_) | Action::Blocks(_) => &operator.domain,
             _ => &region,
         };
         let dtype_of =

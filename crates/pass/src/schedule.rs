@@ -235,7 +235,7 @@ impl Puller<'_> {
         let (this, extents) = (&self.work.formula.operators[operator], self.work.extents);
         let inputs = match &this.action {
             Action::Read(_) | Action::Gather(_) | Action::Reduce(_) => Vec::new(),
-            Action::Map(_) | Action::Scan(_) => {
+            Action::Map(_) | Action::Scan(_) | Action::Blocks(_) => {
                 this.inputs.iter().map(|&input| self.pull(input, position)).collect()
             }
             Action::Lines(_) => {

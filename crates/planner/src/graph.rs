@@ -101,6 +101,9 @@ impl Frame<'_> {
         if let Action::Lines(lines) = &action {
             wanted = lines.makes(&wanted);
         }
+        if let Action::Blocks(blocks) = &action {
+            wanted = blocks.makes(&wanted);
+        }
         let operator = Operator {
             action,
             inputs: inputs.to_vec(),

@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use halocline_core::{
-    Action, Cut, Gather, Index, Layout, Operator, Region, Result, Schema, Stored, TILE_CELLS,
-    Table, ensure, limits,
+    Action, Blocks, Cut, Gather, Index, Layout, Operator, Region, Result, Schema, Stored,
+    TILE_CELLS, Table, ensure, limits,
 };
 
 use crate::graph::{Graph, Id};
@@ -20,6 +20,8 @@ const COLUMN_BRICKS: u64 = 16;
 /// The cells of whole lines that a brick, and a tile, are meant to have.
 const BRICK_OF_LINES: u64 = 1 << 22;
 const TILE_OF_LINES: u64 = 1 << 20;
+/// The cells that go into one tile of blocks.
+const TILE_OF_BLOCKS: u64 = 2 * TILE_CELLS;
 
 /// How one of a plan's grids is stored.
 pub struct Site {
@@ -51,6 +53,14 @@ impl Graph {
     /// The same, for a grid that is cut in a given way.
     pub fn add_cuts(&mut self, from: usize, cuts: Vec<Cut>, cells: &Region, time: usize) -> usize {
         let layout = Layout::of_cuts(cuts, cells, time, self.layout(from).shard_count());
+        self.sites.push(Site { home: self.sites[from].home, layout });
+        self.sites.len() - 1
+    }
+
+    /// The same, for one with as many bricks as `from`. Each is in the shard of its counterpart.
+    pub fn add_alike(&mut self, from: usize, cuts: Vec<Cut>) -> usize {
+        let mut layout = self.layout(from).clone();
+        layout.cuts = cuts;
         self.sites.push(Site { home: self.sites[from].home, layout });
         self.sites.len() - 1
     }
@@ -110,6 +120,28 @@ impl Graph {
         let tile = cuts.iter().zip(whole).map(|(cut, len)| cut.tile.min(len)).collect();
         Some(Take { indices, tile, cells: &operator.wanted, size: operator.dtype.size() as u64 })
     }
+}
+
+/// Cuts for the blocks of some cells, such that a brick takes about one of the bricks of `layout`.
+pub fn coarser(layout: &Layout, blocks: &Blocks, results: &Region) -> Vec<Cut> {
+    let cut = |(&Cut { chunk, brick, tile }, &window): (&Cut, &u64)| {
+        let brick = brick.div_ceil(window);
+        let brick = if brick > chunk { chunk << (brick / chunk).ilog2() } else { brick };
+        Cut { chunk, brick, tile: tile.div_ceil(window).min(brick) }
+    };
+    let mut sides =
+        Sides(layout.cuts.iter().zip(&blocks.windows).map(cut).zip(results.shape()).collect());
+    let most = TILE_OF_BLOCKS / blocks.windows.iter().product::<u64>();
+    sides.shrink(most, |cut| &mut cut.tile);
+    for axis in (0..results.rank()).rev() {
+        while sides.0[axis].0.tile < sides.0[axis].0.brick.min(results.len(axis))
+            && 2 * sides.cells(|cut| cut.tile) <= most
+        {
+            let cut = &mut sides.0[axis].0;
+            cut.tile = cut.brick.min(2 * cut.tile);
+        }
+    }
+    sides.0.into_iter().map(|(cut, _)| cut).collect()
 }
 
 /// What a gather takes of a stored table, in whole tiles.

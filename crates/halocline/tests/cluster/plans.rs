@@ -193,6 +193,42 @@ async fn statistics_on_bricks_of_several_tiles() {
     .await;
 }
 
+/// Windows cross chunks, bricks and tiles, and other steps come before and after them.
+#[tokio::test]
+async fn blocks_of_any_shape() {
+    for (bricks, seeds) in [("600", 0..12), ("8KiB", 12..24)] {
+        let lab = Lab::start(&format!("--nodes 5 --brick-bytes {bricks}")).await;
+        each_seed(seeds, async |seed| {
+            let rng = &mut Rng::with_seed(seed);
+            let source = Cases::new(seed).array(DType::ALL[rng.usize(9..11)], 6000);
+            let scene = Scene::new(&lab, &format!("in{seed}"), source, Sources::default()).await;
+            let Array { dims, shape, chunks, .. } = &scene.source.cells;
+            for fold in ["sum", "mean", "min", "max", "count"] {
+                let (axis, dim) = rng.choice(dims.iter().enumerate()).unwrap();
+                let windows = chunks.iter().map(|&chunk| rng.u64(1..=chunk.min(6)));
+                let windows = Value::from_iter(dims.iter().cloned().zip(windows));
+                let min_count = (fold == "sum").then(|| rng.u8(..4));
+                let mut steps = [(); 3].map(|()| match rng.u8(..6) {
+                    0 => json!({"op": "negative"}),
+                    1 => json!({"op": "cumsum", "dim": dim}),
+                    2 => json!({"op": "rolling", "dim": dim, "window": 2, "fold": "max"}),
+                    _ => json!({"op": "isel", "ranges": {}}),
+                });
+                steps[1] = json!({"op": "coarsen", "windows": windows, "fold": fold, "pad": true, "min_count": min_count});
+                match rng.u8(..4) {
+                    0 => steps[0] = json!({"op": "isel", "ranges": {dim: {"start": rng.u64(..shape[axis]), "stop": null}}}),
+                    1 => steps[2] = json!({"op": "sum", "dims": [dim]}),
+                    _ => {}
+                }
+                scene.check(&json!(steps)).await?;
+            }
+            scene.purge().await;
+            Ok(())
+        })
+        .await;
+    }
+}
+
 #[tokio::test]
 async fn reductions_of_transposed_arrays() {
     let lab = Lab::start("--nodes 5 --brick-bytes 900").await;

@@ -98,7 +98,7 @@ fn each_cell(operator: &Operator) -> f64 {
             (Function::Named { name, .. }, _) => Named::find(&name).map_or(MAP, |it| it.cost),
             _ => MAP,
         },
-        Action::Scan(_) | Action::Reduce(_) | Action::Lines(_) => SCAN,
+        Action::Scan(_) | Action::Reduce(_) | Action::Lines(_) | Action::Blocks(_) => SCAN,
         Action::Stencil(stencil) => match &stencil.kind {
             StencilKind::Smooth { .. } => {
                 // Each tile computes its own margin, which soon outgrows it.

@@ -31,7 +31,9 @@ pub fn write(
     let (operators, region) = (needed(graph, result), &result.schema.region);
     let grid = |id: Id| graph.grids[id].expect("it has met a stored array");
     let layout = |id: Id| graph.layout(grid(id));
-    for (&id, operator) in &operators {
+    let blocks = operators.values().filter(|it| matches!(it.action, Action::Blocks(_)));
+    let finer = Vec::from_iter(blocks.flat_map(|it| graph.elementwise_below(it.inputs[0])));
+    for (&id, operator) in operators.iter().filter(|(id, _)| !finer.contains(id)) {
         traffic::check_halo(operator, graph, layout(id))?;
         traffic::check_carry(operator, layout(id))?;
         graph.check_take(operator, layout(id))?;

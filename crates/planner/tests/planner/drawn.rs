@@ -2,7 +2,8 @@
 
 use fastrand::Rng;
 use halocline_core::{
-    Action, ErrorKind, Formula, Function, Gather, Labels, Region, Schema, Step, Stored, Table,
+    Action, ErrorKind, Formula, Function, Gather, Labels, Operator, Region, Schema, Step, Stored,
+    Table,
 };
 use halocline_planner::{Calculation, Source, describe, needs_labels, plan};
 use halocline_reference::{Array, DType, Error, Sources, draw};
@@ -60,6 +61,7 @@ fn check(Calculation { formulas, output, labels, .. }: &Calculation, sources: &[
             assert!(is_used || place + 1 == operators.len());
             assert!(operator.wanted.cells() > 0 && operator.domain.contains(&operator.reads()));
             match layout {
+                Some(_) if formulas[stage].blocks_above(place).is_some() => {}
                 Some(layout) => assert!(layout.numbers(&operator.wanted)),
                 None => assert!(sources[*grid].schema.region.contains(&operator.wanted)),
             }
@@ -90,6 +92,13 @@ fn check(Calculation { formulas, output, labels, .. }: &Calculation, sources: &[
                 }
                 Action::Reduce(_) => assert!(!is_exchanged[place]),
                 Action::Scan(_) | Action::Stencil(_) => {}
+                Action::Blocks(_) => {
+                    for finer in formulas[stage].in_pass(&operator.inputs) {
+                        let Operator { action, wanted, .. } = &operators[finer];
+                        assert!(matches!(action, Action::Gather(_) | Action::Map(_)));
+                        assert_eq!(*wanted, operator.reads());
+                    }
+                }
                 Action::Lines(lines) => {
                     let cells = operator.reads().hull(&operator.wanted);
                     let cuts = layout.as_ref().unwrap().cuts.iter().zip(cells.shape());

@@ -63,6 +63,19 @@ fn a_brick_takes_a_bounded_part_of_a_long_archive() {
 }
 
 #[test]
+fn a_coarse_brick_is_made_where_its_cells_are() {
+    let sources = [array("sst", DType::Float32, &[("time", 14_610), ("lat", 720), ("lon", 1440)])];
+    let step = json!({"op": "coarsen", "windows": {"lat": 4, "lon": 2}, "fold": "mean"});
+    let [formula] = &planned(&sources, &json!([step])).unwrap().formulas[..] else { panic!() };
+    let (own, root, fine) = (formula.layout.as_ref().unwrap(), formula.root(), &sources[0].layout);
+    let Action::Blocks(blocks) = &root.action else { panic!("{root:?}") };
+    for brick in own.bricks(&root.wanted) {
+        let taken = blocks.reads(&root.domain, &own.clip(brick, &root.wanted).unwrap());
+        assert_eq!(fine.shards(&taken), [own.shard_of(brick)].into());
+    }
+}
+
+#[test]
 fn only_the_totals_of_a_transposed_array_move() {
     let sources = [array("sst", DType::Float32, &[("time", 14_610), ("lat", 720), ("lon", 1440)])];
     let is_in_place = |dims: Value| {

@@ -16,7 +16,7 @@ pub fn input_bytes(plan: &FormulaPlan, tables: &Tables, brick: BrickId, goals: &
         let Operator { action, dtype, domain, .. } = plan.operator(operator);
         let cells = plan.cells_made(operator, brick).ok()?;
         let supplied = match action {
-            Action::Read(_) | Action::Map(_) | Action::Lines(_) => 0,
+            Action::Read(_) | Action::Map(_) | Action::Lines(_) | Action::Blocks(_) => 0,
             Action::Gather(gather) => tables.cells_in_memory(gather, &cells) * dtype.size() as u64,
             Action::Scan(scan) => {
                 // A piece of a chunk needs a seed as well as a carry.

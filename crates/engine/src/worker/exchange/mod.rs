@@ -163,7 +163,7 @@ impl Exchange {
             Action::Gather(gather) => {
                 Supplied::Deferred(self.plan.table_hash(operator, gather, cells)?)
             }
-            Action::Map(_) | Action::Lines(_) => Supplied::Nothing,
+            Action::Map(_) | Action::Lines(_) | Action::Blocks(_) => Supplied::Nothing,
             Action::Scan(_) => {
                 Supplied::Carry(ScanOperator::new(self, operator).carry(brick, halos).await?)
             }

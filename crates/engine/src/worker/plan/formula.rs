@@ -84,6 +84,9 @@ impl FormulaPlan {
 
     /// The cells of a brick that an operator makes. A scan goes through all that it reads.
     pub fn cells_made(&self, operator: usize, brick: BrickId) -> Result<Region> {
+        if let Some((above, blocks)) = self.formula.blocks_above(operator) {
+            return Ok(blocks.reads(&self.operator(above).domain, &self.cells_made(above, brick)?));
+        }
         match self.operator(operator) {
             Operator { action: Action::Scan(_), .. } => self.cells_read(operator, brick),
             Operator { wanted, .. } => {

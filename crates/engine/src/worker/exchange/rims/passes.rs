@@ -49,7 +49,7 @@ impl<'a> RimPasses<'a> {
             }
             Action::Gather(_) | Action::Map(_) => Some(true),
             Action::Scan(scan) => Some(scan.axis != axis),
-            Action::Stencil(_) | Action::Reduce(_) | Action::Lines(_) => None,
+            Action::Stencil(_) | Action::Reduce(_) | Action::Lines(_) | Action::Blocks(_) => None,
         };
         let with_axis = |band: &Region| {
             let suits = |&axis: &usize| {
