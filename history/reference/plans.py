@@ -76,12 +76,11 @@ class Plan:
         every = [self.last, *arrays.values()]
         dims = {dim for array in every for dim in array.dims}
         frames = [it for it in every if len(it.chunks) == len(dims) == len(it.dims)]
-        require(frames, "no stored operand has all the dimensions")
         pairs = [pair for array in every for pair in array.coords.items()]
         # Equal dates in two units may keep either's numbers, so those of a period win.
         coords = dict(sorted(pairs, key=lambda pair: pair[1].dtype.kind == "M"))
         require(all(dates.same(coords[dim], labels) for dim, labels in pairs), "the labels differ")
-        frame = replace(frames[0], coords=coords)
+        frame = replace(frames[0] if frames else _joint_frame(every), coords=coords)
         given |= {name: _spread(array, frame) for name, array in arrays.items()}
         return frame, _spread(self.last, frame), given
 
@@ -99,6 +98,22 @@ def _cell_by_cell(step: Json, cells: Cells, operands: dict[str, Operand]) -> Any
         pair = (other, cells) if step.get("reflected") else (cells, other)
         cells = elementwise.binary(function, *pair)
     return cells
+
+
+def _joint_frame(arrays: list[Array]) -> Array:
+    """Every dimension as it first appears, with the grid of the first stored array that has it."""
+    stored = [array for array in arrays if len(array.chunks) == len(array.dims)]
+    require(stored, "no operand is stored")
+    dims = list(dict.fromkeys(dim for array in arrays for dim in array.dims))
+    shape, chunks, origin = [], [], []
+    for dim in dims:
+        owner = next(array for array in stored + arrays if dim in array.dims)
+        axis = owner.axis(dim)
+        shape.append(owner.cells.shape[axis])
+        chunks.append(owner.chunks[axis] if owner.chunks else shape[-1])
+        origin.append(owner.origin[axis] if owner.chunks else 0)
+    cut = stored[0].cut & set(stored[0].dims)
+    return Array(np.zeros(shape, bool), dims, chunks, origin, cut=cut)
 
 
 def _spread(array: Array, frame: Array) -> Cells:
