@@ -8,7 +8,7 @@
 
 The smallest clusters that answer them are 12 machines for the third, and 1,000 for the others, after a rehearsal on 100.
 
-The third is answered. The first two have only been rehearsed: the rehearsal found faults that would have decided the run on 1,000, so that run waits for their mends.
+The third is answered. The first two are answered [for 499 machines](#from-12-machines-to-499), since no more than 500 could be had, and one of those never started.
 
 ## Method
 
@@ -36,9 +36,40 @@ The rehearsals found three faults that the rig had hidden.
 1. **A second reading.** The `wide` preset has two bricks along time. With parity its scans read 1.4 to 1.6 sources, and took 2.0 to 2.2 limits. [Holders now find their totals as they go](parity.md).
 2. **Replacing a node that is only somewhat slow.** One VM needed about twice the CPU time of the others, yet read its disk at the full rate. It was judged slow, and substitutes took all its work.
    On 100, the median node ended a cumsum after 11 s, and the slowest after 17.5. See [slow nodes](slow-nodes.md).
-3. **The rule for parity gave up.** In two of three jobs on 100, one of its three rate tests gave no answer, so the output got copies. It now makes up to seven, and needs two. That has not been tried on VMs.
+3. **The rule for parity gave up.** In two of three jobs on 100, one of its three rate tests gave no answer, so the output got copies. It now makes up to seven, and needs two. It has answered in every job on VMs since.
 
-## The catalog
+## From 12 machines to 499
+
+These runs kept 256 times and grew the map, so every node had the same work. Each row is one run on fresh VMs, but the first, which is eight.
+
+| Seconds | cumsum | ffill | cummax | smooth | Substitutes |
+|---|---|---|---|---|---|
+| 12 machines (85edf82c): the median | 9.6 | 9.8 | 8.2 | 11.5 | In 4 jobs of 32 |
+| The best and the worst | 9.2, 13.9 | 9.6, 12.1 | 8.1, 8.4 | 10.9, 19.8 | |
+| 100 (85edf82c) | 25.7 | 16.9 | 9.2 | 26.0 | 112, 70, 0, 116 |
+| 100, with the first two mends below | 16.8 | 16.1 | 9.6 | 19.2 | None |
+| **499, with all three** | 15.3 | 14.6 | 12.7 | 19.7 | 17, 0, 0, 143 |
+| Its median node | 8.7 | 8.9 | 8.0 | 11.7 | |
+
+Throughput a node on 499 was **63%, 67%, 64% and 58%** of that on 12, against a target of 80%. The median node is about as quick as on 12, so what is left is the tail.
+The smoothing's verdicts named nodes at 30% to 60% of the usual pace. The ffill had no verdict, and its tail is not explained.
+The later builds have other changes in them too. Every node checked its own part, which covered 26%, 27%, 46% and 52% of the outputs on 499, and 18% or more elsewhere. All was exact.
+
+Each node's CPU, disk and link were sampled every second or two, which showed three faults.
+
+1. **Cores that kept up were called slow.** They did a third of the median node's work while busy, but the median node's were mostly idle, and their disks ran at nearly the full rate.
+   A core's pace is now taken against the rate that keeps a usual disk busy. Comparing plain throughput would not do, since a stripe's nodes wait for each other.
+2. **The coordinator's work grew as the square of the nodes.** On 100 it used 24% of its core while the cluster stood idle, and now 5% to 6%. It had rebuilt all members' racks
+   for each finished stripe, at each tick and each report. It also recounted shards that had no news.
+3. **Some nodes kept two stripes,** unless the nodes were a multiple of twelve. See [even keepers](parity-speed.md#any-number-of-nodes).
+
+One more is open. In the cumsum of 25.7 s, the last seven seconds went on waiting for one lender, which sent only 1 MB/s. Links are not judged.
+
+On 499, all nodes began to read within 0.13 s, with no error and no election. The leader had 46 connections for the catalog, and its process used 19% of a core, against 9% on the median node.
+In a heavier check the next leader used 25%, against 15%. **The leader did change once with no fault,** as the cummax began.
+The leader and one more machine were then destroyed during a cumsum, which committed after 25 s. The 28% of it that was compared was exact.
+
+## The catalog, on 100
 
 All 100 nodes began to read within 0.6 s of each other, and went on for 15 s. There was no error and no election. The leader's process used 20% of its core and had 106 sockets,
 counting its own share of the reading.

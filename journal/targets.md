@@ -36,87 +36,108 @@ Five nodes shared one quiet 32-core machine, and the builds took turns at `haloc
 
 The `wide` smoothing was slower in all four pairs, by 9% at the median, though its range overlaps the old one. That is not explained.
 
+## The main job
+
+These are the default settings on `even`: three runs in turn on a quiet machine, with an eighth of each output exact. [The manual](../docs/performance.md) has the seconds.
+
+| Job | 0.3.0 | 85edf82c | 0a0b919a, the final engine | Target |
+|---|---|---|---|---|
+| cumsum | 3.07 | 1.25 | **1.28** (1.27 to 1.30) | 1.3, met |
+| ffill | 2.90 | 1.20 | **1.17** (1.17 to 1.21) | 1.25, met |
+| cummax, which keeps copies | 3.16 | | **1.78** (1.78 to 1.86) | 1.8, met |
+| smooth | 5.73 | 1.41 (1.41 to 1.42) | **1.50** (1.42 to 1.62) | 1.45, **missed** |
+
+The two later builds took turns with 0.3.0, and not with each other. The smoothing may have become slower between them, and the cause was not looked for.
+Most figures below are single runs on a busy machine, and of earlier builds.
+
 ## Reading the source once
 
-The column for `even` is the median of three runs of one rig at ccbb45d8, with tests running beside it for about half the time. [The manual](../docs/performance.md) has the seconds and the checks.
-Those runs were **not in turn** with 0.3.0, whose figures are older. The other columns are single runs of earlier builds, on a heavily loaded machine. Targets are in brackets.
+These have three copies. Targets are in brackets.
 
-| Job | 0.3.0 on `even` | `thin` | `half` | `even` | `fat` |
-|---|---|---|---|---|---|
-| cumsum | 3.2 (20.8 19.4 20.2 s) | 2.50 (2.6) | 2.17 (2.2) | **1.82** (1.9), met | Not measured (1.9) |
-| ffill | 3.0 (22.4 21.9 21.4 s) | 2.50 (2.6) | Not measured (2.2) | **1.90** (2.0), met | Not measured (2.0) |
-| cummax | 3.2 (11.5 11.5 11.4 s) | 2.77, 2.83 (2.8) | 2.63 (2.4) | **1.83** (1.8), missed | 1.31 (1.3) |
-| smooth | 5.9 (42.3 41.0 40.0 s) | 3.17 (2.9) | 2.53 (2.4) | **2.18** (2.1), missed | 2.08 (2.1) |
-| mean | 6.5 (20.8 22.1 20.9 s) | | | **2.43** (as cummax), missed | |
+| Job | `thin` | `half` | `even` | `fat` |
+|---|---|---|---|---|
+| cumsum | 2.45, 2.50 (2.6) | 2.17, 2.20 (2.2) | 1.80, 1.82 (1.9) | Not measured (1.9) |
+| ffill | 2.50 (2.6) | Not measured (2.2) | 1.90 (2.0) | Not measured (2.0) |
+| cummax | 2.77, 2.83 (2.8) | 2.63 (2.4) | 1.78 (1.8) | 1.31 (1.3) |
+| smooth | 3.17 (2.9) | 2.53 (2.4) | 2.18 (2.1) | 2.08 (2.1) |
 
-**With four rigs at once, the new scans were slower than the old.** That was the only timing in turn: 0.3.0 and 4493c740, three times, on a separate machine with nothing else on it.
-The new build ran one setting in each rig and kept all four busy for longer, so the loads were not equal. Many rigs met a limit of 230 s, and no smoothing or mean on `even` finished.
-The likely cause is the one real disk, but that was not measured. The verdicts of slowness made it worse: healthy jobs named up to 49 substitutes and hedged up to 309 calls. **Look into that first.**
-
-| Seconds on `even`, among four rigs | cumsum | ffill | cummax | smooth | mean |
-|---|---|---|---|---|---|
-| 0.3.0 | 30.4 22.1 19.1 | 31.0 22.8 21.7 | 11.6 11.9 11.4 | 48.9 40.9 41.1 | 29.8 22.4 21.7 |
-| 4493c740 | 21.2 26.5 27.6 | 45.9 31.5 32.8 | 19.5 20.0 | | |
-
-A cumsum on the rig now takes 7.7 to 9.7 CPU seconds a GiB. In its two quieter runs above, 0.3.0 took 5.3 and 5.7.
+In turn with 0.3.0, 40464995 took 2.13 for a cumsum, against 3.09, and 1.98 for a smoothing, against 5.59. With four rigs on one real disk, an early build's scans were slower than 0.3.0's,
+and named up to 49 substitutes. The [verdicts](slow-nodes.md) have been mended since, but that trial was not repeated.
 
 | Target | State |
 |---|---|
-| The long axis, a scan along longitude and a chain come within 20% of those | In [single runs](loaded-bricks.md) on `even`, with answers unchecked, the long cumsum took 1.80 and longitude 2.40, which misses. The chain took 2.49 to 2.57, against 2.52 |
-| The multiples hold at four times the size | **Missed.** With four times the bytes on each of five nodes, cummax took 4.96 and 2.57, with seven substitutes in the second |
-| They hold on 30 nodes | A cumsum took 2.04, in one run |
-| Cached jobs, small jobs and one-core nodes lose at most 5% | Not shown. At f35846e, three times in turn with 542b0b4 on twelve one-thread nodes, a cold `lab` cumsum went from 1.70 1.67 1.81 s to 1.87 2.02 2.46, and a tiny job from 27 25 26 ms to 30 26 30. The third pair was disturbed. A later mend is untimed |
-| Rims add at most 12% to an array's disk | Met: [5.4%](rims.md). Quotas are not charged for them |
+| The long axis, a scan along longitude and a chain come within 20% | Met on `even`: 1.68, [2.10](pool.md) and 1.88 |
+| A mean is no slower than a cummax | Met: 6.0 s against 6.5 |
+| The multiples hold at four times the size | A cummax took 1.66, and a smoothing 2.03, or 1.33 with parity. That one **passed `--memory`,** with 613 MiB of 512 |
+| They hold on 30 nodes | A cumsum with copies took 2.04 |
+| Cached jobs, small jobs and one-core nodes lose at most 5% | Not shown. At f35846e, three times in turn with 542b0b4 on twelve one-thread nodes, a cold `lab` cumsum went from 1.70 1.67 1.81 s to 1.87 2.02 2.46, and a tiny job from 27 25 26 ms to 30 26 30. A later mend is untimed |
+| Rims add at most 12% to an array's disk | Met: [5.4%](rims.md). Quotas are charged for an archive's, and not for an output's |
 | One way to read a disk, with a bounded cache | Partly. The page cache was kept, so a second job on a new array is partly cold |
 
 ## Parity
 
-It is [built from submit to repair](parity.md), and switched off. These are pairs of runs on a loaded machine.
+It is the default where it is faster. See [its speed](parity-speed.md), [the choice](parity-choice.md) and [striped sources](pool.md).
 
 | Target | State |
 |---|---|
-| cumsum: 1.3 on `even`, 1.2 on `fat` | Missed: 1.55 and 1.55; 1.33 and 1.22 with 1 GiB of memory |
-| ffill: 1.25 and 1.2 | Missed: 1.47 and 1.41; 1.24 and 1.23 with 1 GiB |
-| At most 1.45 copies of disk | Met: 1.44 |
-| Smoothing, striped sources, two nodes killed, `thin`, `half` and the price | Not measured |
-| It passes all that three copies pass | No. Rot that changes no cell passes the scrub but breaks a parity. There is no reuse by keepers, independent decoder or `--protect` |
+| On `fat`: 1.2, 1.2 and 1.3 | Met: 1.16, 1.16 and 1.28 |
+| At most 1.45 copies of disk on 12 nodes | 1.35 to 1.45 in tests, and the rig writes 1.46. It is 2.15 on six |
+| A cumsum of a striped source: 1.5 | Met: 1.35 |
+| A smoothing of one: 3 | Missed: 3.14 to 3.49. It sends 4.6 sources, since an output has no stored rims |
+| Two nodes killed: 1.6x | Missed: 1.6x, 1.7x and 2.2x. A third of the output then needs copies, which is calculated to take 1.65x |
+| `thin` and `half` are no slower | Met, since they keep copies |
+| The price | [In the manual](../docs/protection.md#the-price-of-parity) |
+| It passes all that three copies pass | Met, by [about 5,500 seeds](parity-faults.md), whose failures are fixed, and [two](parity-check.md) independent [checks](second-parity-check.md). One real power cut lost nothing |
 
 ## Sick machines and overload
 
-Most of these are single runs, at a quarter of the size, on a loaded machine. See [slow nodes](slow-nodes.md) and [the queue](queue.md).
+See [slow nodes](slow-nodes.md), [small jobs](small-jobs.md) and [the queue](queue.md).
 
 | Target | State |
 |---|---|
-| A slow disk or slow cores: 1.3x | Missed. A cumsum takes 1.3 to 1.65x, a mean 1.5x or more, and a smoothing 1.2x. With slow cores, 1.4x |
-| A stalled disk: 1.4x | A cumsum takes 1.25 to 1.46x, a smoothing 1.33x, and a mean 1.2 to 1.9x |
-| No substitutes and under 1% hedges, with no fault | Met in the simulator. **Missed** on a busy machine, as above |
-| Small jobs' p95 beside whole jobs: 1.5x | Missed: 62 ms alone, 97 and 155 beside one, and 142 beside four. At a load of 250, 979 and 535 |
-| Their p99 at a stall or a pause: 0.5 s | 0.19 to 0.42 s, but 3.8 and 9.1 s for a pause beside two rigs and a build |
-| Their p99 as the leader is lost: 0.8 s | Met if it is killed: 0.33 and 0.26 s. If it is paused, 2.26 and 0.65 s, before clients could hedge |
-| A crowd gets 90% of the peak | Not shown: 97% and 76% |
-| Half the CPU for a small job | Missed. It is unchanged, at about 53 ms |
+| A slow disk: 1.3x | A cumsum with copies takes 1.24x, and a mean 1.32x. Missed with parity, at 1.5x to 1.7x, since a stripe dissolves |
+| On a striped source: 1.7x | About met: 1.6x to 1.74x |
+| A stalled disk: 1.4x | 1.36x with copies, and 1.43x with parity |
+| No substitutes and under 1% hedges, with no fault | Met on the rig and on 100 machines. Missed on 499, and under 600 clients |
+| The loser of a race is cancelled | Not for whole shards. A worker cannot yet stop one task |
+| Small jobs' p95 beside whole jobs: 1.5x | Missed: 2.3x beside one and 3.3x beside four, and 1.9x in the lab day. With five busy cores, narrowing the links' windows gained nothing: 606 ms before, and 656 after. At loads above 110, small jobs took 4 to 50 s in either build |
+| Their p99 at a stall or a pause: 0.5 s | Met: 0.17 to 0.39 s |
+| Their p99 as the leader is lost: 0.8 s | Met: 0.38 to 0.59 s |
+| A crowd gets 90% of the peak | Not shown: 74% and 93%, with the same queue |
+| Half the CPU for a small job | Missed. It is unchanged, at about 60 ms, and its profile is flat |
 | Four jobs on one source take 80% of their time in turn | Missed: 29.1 s against 28.1 |
 | A night costs the same for 1,000 days as for 16,000 | Met in time: 0.19 and 0.21 s to append, and 0.17 and 0.22 s to rerun. The bytes sent still grow |
 
 ## A thousand servers
 
+No more than 500 [machines](real-machines.md) could be had, so the first four rows are for 499.
+
 | Target | State |
 |---|---|
-| 1,000 nodes start reading in one second | No error or election in the simulator, with the catalog's calls only |
-| The leader has at most 100 connections | [32 in the simulator](relays.md), with no jobs. A cold start still opens one from each node, and the queue's calls pass the relays by |
-| It uses 20% of a core | Missed: 16%, 22% and 21%, with only 150 processes. Their median read rose from 6 ms to between 17 and 30 |
+| All nodes start reading in one second | Met, with no error or election, and all exact |
+| The leader has at most 100 connections, and uses 20% of a core | 44 to 64 connections. Its process used 16% to 25%, which is about ten points more than another node's |
+| 80% of the throughput a node on 12 | **Missed:** 58% to 67%. The median node keeps its speed, and the slowest do not |
+| The leader and one more machine are destroyed | Met. The job committed, and was exact |
+| A model of 788 TB stays within `--memory` | Met: at most 289 MiB of 512 |
+| Four disks give 3.5 times the throughput | Missed: [3.3x for a cumsum](disks.md), and 2.5x to 2.8x for a smoothing |
+| Repair is five times as fast on 100 nodes | Missed: 2.3x. More would make three losses fatal more often |
+| A second backup copies about what changed | Met: [19 MB of 2,326](running-backups.md) |
 | A year's catalog fits | About 12 GB in place of 36, by arithmetic |
-| Several disks, wide repair, backups, the model of 788 TB and real machines | Not begun |
 
 ## An analyst's work
 
 | Target | State |
 |---|---|
-| 25 of 30 calculations run on the cluster | [24](analysis.md), by their implementer's judgement. Fourteen are recipes on small made-up data, and the earlier ten were not run again |
+| 25 of 30 calculations run on the cluster | Met: 25 by [an independent model's count](analysis-check.md), and 27 by their implementer's |
 | Heat waves by percentile, and a tested page of recipes | Met |
-| Twice Dask's speed, cold | Timed only warm, under load. Met for quantiles, fits, masks, `sigma0`, `interp` and `transpose`. Missed for regions, `log`, `exp`, `coarsen`, points, and most small inputs |
-| Regridding by weights, `var` and `weighted` in one pass, the missing scans, and Datasets | Not begun |
+| Twice Dask's speed, cold, on large inputs | Met in [14 of 20](analysis.md), on a loaded machine, which flatters Halocline. The others are at 0.9x to 1.8x |
+| The same on small inputs | Met in 3 of 20. Committing a job and reading its result take about 25 ms |
 
 ## Halving the CPU
 
-Four changes to the transport [gained nothing](cpu.md), and were removed.
+| Target | State |
+|---|---|
+| On one machine, twice as fast as 0.3.0 | Missed. At 85edf82c a cold cumsum took 1.9 and 2.1 s against 2.9 and 2.5, and a smoothing 3.8 and 3.3 against 3.7 and 3.0 |
+| Half the CPU with nothing streamed | Missed. It is unchanged |
+| With parity | [Six changes](cpu.md) save an estimated tenth, which the totals' noise hides |
+| Twice tuned Dask's speed | Not measured |
