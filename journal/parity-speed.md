@@ -34,6 +34,24 @@ Four also did best when it had few tries. Planning takes about 10 ms on 12 nodes
 **Wrong guesses.** The slow start was blamed on memory, and then on lost handshakes. Eight stretches on their way for each pass, in place of four, gave 1.26 and 1.27, which is no gain.
 A cumsum on `even` is now within about a fifth of what its links need, of which the start and the last writes are over half.
 
+Runs of release builds, in turn with 0.3.0, are among [the targets](targets.md#the-main-job).
+
+## Any number of nodes
+
+All of that was tuned on twelve nodes, where six stripes of eight need exactly twelve keepers. Thirteen nodes got seven stripes, so one node kept two, and received twice as much.
+Any group with a few more shards did the same, which showed on [100 machines](real-machines.md).
+
+A group now gets as many stripes as its nodes can keep equally, with four to ten members each. Groups have an even number of nodes where they can. Narrower stripes cost disk:
+eleven nodes are calculated to take 1.5 copies in place of 1.3, before padding.
+
+| Cumsum on `even`, in turn, with a 32nd checked | Before | After |
+|---|---|---|
+| 13 nodes | 13.4 13.4 13.1 s | **8.3 8.2 8.3** |
+| 16 nodes, which were already even | 8.1 8.2 7.9 | 8.1 7.9 8.4 |
+
+A model of 1,000 nodes showed two rarer causes. A node that held a shard in every stripe could keep none, so its smallest shard now gets copies. And in two groups of 83 no even choice of keepers existed,
+so the best of four deals is taken. On 499 machines, 1.5% of a healthy job's shards got copies.
+
 ## Scans that cross bricks
 
 The rig's deep array is one brick long. Where an array is longer, one replica read each brick again for its total.

@@ -61,7 +61,7 @@ Each node's CPU, disk and link were sampled every second or two, which showed th
    A core's pace is now taken against the rate that keeps a usual disk busy. Comparing plain throughput would not do, since a stripe's nodes wait for each other.
 2. **The coordinator's work grew as the square of the nodes.** On 100 it used 24% of its core while the cluster stood idle, and now 5% to 6%. It had rebuilt all members' racks
    for each finished stripe, at each tick and each report. It also recounted shards that had no news.
-3. **Some nodes kept two stripes,** unless the nodes were a multiple of twelve. See [even keepers](parity-speed.md#any-number-of-nodes).
+3. **Six of the 100 kept two stripes,** and so received twice as much as the others. See [even keepers](parity-speed.md#any-number-of-nodes).
 
 One more is open. In the cumsum of 25.7 s, the last seven seconds went on waiting for one lender, which sent only 1 MB/s. Links are not judged.
 

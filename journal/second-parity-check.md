@@ -60,7 +60,7 @@ The simulator's decoder does not assert that a tripled place's three copies are 
 
 ## Not covered
 
-- Coarsening in one pass was read, but was in none of the builds that ran.
+- Coarsening in one pass was in none of the builds that the testers ran. Their scripts were then run unchanged on the final engine, and found no wrong answer.
 - The disks were in memory, so syncing was checked only by reading. No power was cut.
 - No run had a partition, lost messages, a miscalculating node, racks, or several disks on a node.
 - Arrays had at most about 80 MB. Small bricks and settings sent them down the paths of large jobs.

@@ -40,7 +40,7 @@ The `wide` smoothing was slower in all four pairs, by 9% at the median, though i
 
 These are the default settings on `even`: three runs in turn on a quiet machine, with an eighth of each output exact. [The manual](../docs/performance.md) has the seconds.
 
-| Job | 0.3.0 | 85edf82c | 0a0b919a, the final engine | Target |
+| Job | 0.3.0 | 85edf82c | e7c4c284, the final engine | Target |
 |---|---|---|---|---|
 | cumsum | 3.07 | 1.25 | **1.28** (1.27 to 1.30) | 1.3, met |
 | ffill | 2.90 | 1.20 | **1.17** (1.17 to 1.21) | 1.25, met |
@@ -69,7 +69,7 @@ and named up to 49 substitutes. The [verdicts](slow-nodes.md) have been mended s
 | The long axis, a scan along longitude and a chain come within 20% | Met on `even`: 1.68, [2.10](pool.md) and 1.88 |
 | A mean is no slower than a cummax | Met: 6.0 s against 6.5 |
 | The multiples hold at four times the size | A cummax took 1.66, and a smoothing 2.03, or 1.33 with parity. That one **passed `--memory`,** with 613 MiB of 512 |
-| They hold on 30 nodes | A cumsum with copies took 2.04 |
+| They hold on 30 nodes | A cumsum with copies took 2.04. With parity it takes 1.31 on 13 nodes, and 1.28 on 16 |
 | Cached jobs, small jobs and one-core nodes lose at most 5% | Not shown. At f35846e, three times in turn with 542b0b4 on twelve one-thread nodes, a cold `lab` cumsum went from 1.70 1.67 1.81 s to 1.87 2.02 2.46, and a tiny job from 27 25 26 ms to 30 26 30. A later mend is untimed |
 | Rims add at most 12% to an array's disk | Met: [5.4%](rims.md). Quotas are charged for an archive's, and not for an output's |
 | One way to read a disk, with a bounded cache | Partly. The page cache was kept, so a second job on a new array is partly cold |
@@ -95,7 +95,7 @@ See [slow nodes](slow-nodes.md), [small jobs](small-jobs.md) and [the queue](que
 
 | Target | State |
 |---|---|
-| A slow disk: 1.3x | A cumsum with copies takes 1.24x, and a mean 1.32x. Missed with parity, at 1.5x to 1.7x, since a stripe dissolves |
+| A slow disk: 1.3x | A cumsum with copies takes 1.24x, and a mean 1.32x. Missed with parity, at 1.4x to 1.7x, since a stripe dissolves. With slow cores that takes 1.5x |
 | On a striped source: 1.7x | About met: 1.6x to 1.74x |
 | A stalled disk: 1.4x | 1.36x with copies, and 1.43x with parity |
 | No substitutes and under 1% hedges, with no fault | Met on the rig and on 100 machines. Missed on 499, and under 600 clients |
