@@ -22,6 +22,9 @@ A rerun on an appended source keeps the protection of the version that it replac
 
 A busy node answers from its last quiet test. If it has had none, or a test fails, the error is towards copies. A node with several disks times one, and multiplies.
 
+On 100 machines whose capped disks allow a burst, 14 of 42 tests gave nothing or a link of 0 MB/s, because the write was over before a second reply had come. Two such zeros outvoted
+one sound test, and an ffill took 21.6 s with copies, against 10.5 s with parity. A test now needs six replies, and a node tries up to three times, by when the burst is spent.
+
 All times below are single runs of an unoptimised build of 30ff12f, while other work kept the machine's load near 100. The first job of a new cluster, a cumsum, chose as follows.
 
 | Setting | Choice | Limits |

@@ -17,17 +17,36 @@ use crate::{
 const WRITES: u64 = 3;
 /// The calls that are open on the link. Together they ask for a quarter of what the disk writes.
 const FETCHES: u64 = 16;
+/// Fewer replies than this say nothing about the link.
+const LEAST_ARRIVALS: usize = 6;
+/// A disk that has been idle may take a whole test in one burst. The next finds its usual rate.
+const TRIES: usize = 3;
 
 impl Probe {
     /// Other work takes an unknown part of the link, so a busy node answers from its last quiet test.
     /// If it has had none, its link seems slower than it is.
     pub(crate) async fn rates_here(&self, GetRates { from, bytes }: GetRates) -> Result<Rates> {
+        for _ in 0..TRIES {
+            let (found, was_quiet) = self.try_rates(&from, bytes).await?;
+            let mut undisturbed = self.undisturbed.lock();
+            if was_quiet {
+                *undisturbed = found;
+            }
+            if let Some(rates) = undisturbed.or(found) {
+                return Ok(rates);
+            }
+        }
+        Err(error!(Unavailable, "the link could not be timed"))
+    }
+
+    /// The rates, unless the write ended too soon, and whether the disk did little else meanwhile.
+    async fn try_rates(&self, from: &Peer, bytes: u64) -> Result<(Option<Rates>, bool)> {
         let (meter, arrivals) = (&self.platform.disk_meter, Mutex::default());
         let before = meter.load();
         let written = tokio::select! {
             biased;
             written = self.write_briefly(bytes) => written?,
-            Err(cause) = self.fetch_for_ever(&from, bytes / 4 / FETCHES, &arrivals) => return Err(cause),
+            Err(cause) = self.fetch_for_ever(from, bytes / 4 / FETCHES, &arrivals) => return Err(cause),
         };
         let after = meter.load();
         let moved = after.bytes - before.bytes;
@@ -37,11 +56,7 @@ impl Probe {
         let states = self.store.blocking(move |_| Ok(platform.disk.states())).await?;
         let disks = states.iter().filter(|it| it.fault.is_none()).count().max(1) as u64;
         let found = both.map(|(disk, link)| Rates { disk: disk * disks, link, cores });
-        let mut undisturbed = self.undisturbed.lock();
-        if moved <= written + written / 8 {
-            *undisturbed = found;
-        }
-        undisturbed.or(found).ok_or_else(|| error!(Unavailable, "the link could not be timed"))
+        Ok((found, moved <= written + written / 8))
     }
 
     /// Writes about so many bytes to one disk, past the page cache, or fewer if time runs out. Returns how many.
@@ -89,6 +104,25 @@ fn rate(bytes: u64, time: Duration) -> Option<u64> {
 
 /// Leaves out the first third, in which a connection gathers speed, or a shaper allows a burst.
 fn steady_rate(arrivals: &[(Instant, u64)]) -> Option<u64> {
+    if arrivals.len() < LEAST_ARRIVALS {
+        return None;
+    }
     let ((start, _), rest) = arrivals[arrivals.len() / 3..].split_first()?;
     rate(rest.iter().map(|(_, bytes)| bytes).sum(), start.elapsed())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_link_is_not_timed_by_a_few_replies() {
+        let (mut arrivals, mut rates) = (Vec::new(), Vec::new());
+        for _ in 0..7 {
+            tokio::time::advance(Duration::from_millis(500)).await;
+            arrivals.push((Instant::now(), 1000));
+            rates.push(steady_rate(&arrivals));
+        }
+        assert_eq!(rates, [None, None, None, None, None, Some(2000), Some(2000)]);
+    }
 }
