@@ -79,7 +79,8 @@ class Call:
         answer = self.status if self.ok else f"{self.status} {json.dumps(self.reply)}"
         when = f"[{self.start:.3f}, {self.end:.3f}]"
         what = f"{self.user} {self.op}".strip()
-        return f"{when} {what} {json.dumps(self.args)[:300]} at {self.node} -> {answer}"
+        shown = 5000 if "steps" in self.args else 300  # Half of a plan is poor evidence.
+        return f"{when} {what} {json.dumps(self.args)[:shown]} at {self.node} -> {answer}"
 
 
 class Log:

@@ -84,7 +84,8 @@ class Client(Session):
         if other and other["name"] != source["name"]:
             theirs = self.attempt("labels", pin(other))
             found = (other, dummy(other, theirs.reply)) if theirs.ok else None
-        return Draft(self.rng, dummy(source, labels.reply), found).draw(self.next_kind)
+        draft = Draft(self.rng, dummy(source, labels.reply), found, self.memory.has_room(source))
+        return draft.draw(self.next_kind)
 
     def next_kind(self) -> str:
         return self.memory.next_kind()

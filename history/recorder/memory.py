@@ -60,6 +60,28 @@ class Memory:
             found = (a for a in reversed(self.arrays.values()) if ("-grown" in a["name"]) == grown)
             return list(itertools.islice(found, _RECENT if recent else None))
 
+    def has_room(self, array: Json) -> bool:
+        """Whether `t` is sure to be able to grow.
+
+        An output keeps the layout of an operand, in which only the first dimension can. So `t`
+        must have come first all along, and not just since the ones before it were dropped.
+        """
+        waiting, seen = [array], set()
+        while waiting:
+            array = waiting.pop()
+            if array["dims"][:1] != ["t"]:
+                return False
+            made = array["made_by"]
+            for it in [made, *made.get("steps", [])]:
+                if "source" not in it or (key := (it["source"], it["version"])) in seen:
+                    continue
+                if key not in self.arrays:
+                    return False
+                if it is made or "t" in self.arrays[key]["dims"]:
+                    seen.add(key)
+                    waiting.append(self.arrays[key])
+        return True
+
     def recent_jobs(self) -> list[Json]:
         """Leaves out those on the archives."""
         with self._lock:

@@ -17,6 +17,7 @@ from history.reference.windows import EDGES
 _PLAIN = ["cumsum"] * 3 + ["smooth"] * 3 + ["cummax", "cummin", "ffill", "bfill"]
 _GROUPS = [*PARTS, *PERIODS, *["month", "dayofyear"] * 4]
 _MOST_READ_BYTES = 64 << 20
+_MOST_VALUES = (1 << 20) // 8
 
 
 def dummy(array: Json, labels: Json) -> Array:
@@ -24,11 +25,21 @@ def dummy(array: Json, labels: Json) -> Array:
     return Array(cells, array["dims"], array["chunks"], array["grid_origin"], coords_of(labels))
 
 
-class Draft:
-    """One request. It opens `other`, which is a version and its dummy, at most once."""
+def _end(array: Array) -> int:
+    """Where its dates end on its chunk grid."""
+    return int(array.origin[array.axis("t")] + array.cells.shape[array.axis("t")])
 
-    def __init__(self, rng: random.Random, source: Array, other: tuple[Json, Array] | None) -> None:
-        self._rng, self._source, self._other = rng, source, other
+
+class Draft:
+    """One request. It opens `other`, which is a version and its dummy, at most once.
+
+    Unless it `has_room`, its dates stay within the source's cells, empty periods and all.
+    """
+
+    def __init__(
+        self, rng: random.Random, source: Array, other: tuple[Json, Array] | None, has_room: bool
+    ) -> None:
+        self._rng, self._source, self._other, self._has_room = rng, source, other, has_room
         self._plan = Plan(source, (lambda _: other[1]) if other else None)
         self._steps: list[Json] = []
 
@@ -60,17 +71,14 @@ class Draft:
 
     def _push(self, step: Json) -> Json:
         self._plan.add(step)
-        self._check_growth(self._plan.last)
         self._steps.append(step)
+        require(self._plan.last.cells.nbytes <= _MOST_READ_BYTES, "one read cannot return it")
+        sent = sum(len(step.get("data", [])) for step in self._steps)
+        require(sent <= _MOST_VALUES, "a plan cannot hold so many values")
+        if step["op"] in FOLDS and "t" in self._plan.last.dims and not self._has_room:
+            # With its empty periods, a result can be far longer than its source.
+            require(_end(self._plan.last) <= _end(self._source), "there may be no room to grow")
         return {"step": len(self._steps) - 1}
-
-    def _check_growth(self, result: Array) -> None:
-        """With its empty periods, a result can be far larger than its source."""
-        source = self._source
-        require(result.cells.nbytes <= _MOST_READ_BYTES, "one read cannot return it")
-        if "t" in result.dims and "t" in source.dims[1:]:
-            before, after = (array.cells.shape[array.axis("t")] for array in (source, result))
-            require(after <= before, "only the first dimension is sure to have room to grow")
 
     def _aside(self, *steps: Json) -> Json:
         """Makes an operand, and returns to the present result."""
@@ -132,6 +140,7 @@ class Draft:
         if op == "rename":
             return {"op": op, "names": {"x": "y", "y": "x"}}
         if op == "drop_vars":
+            require("t" in self._plan.last.coords, "a scalar date may have been dropped already")
             return {"op": op, "names": ["t"]}
         if op in FOLDS:
             dims = self._dims(rng.choice([1, 1, 1, 2, 2, 3]))

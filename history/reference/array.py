@@ -50,10 +50,16 @@ class Array:
     """Labels by dimension. Those of `t` are days since `EPOCH`, or for periods `datetime64`."""
     cut: frozenset[str] = frozenset()
     """The dimensions that selections in the request have cut."""
+    scalars: frozenset[str] = frozenset()
+    """The labelled dimensions that one index has dropped, so that one label may be left."""
 
     @property
     def times(self) -> Cells | None:
         return self.coords.get("t")
+
+    @property
+    def is_stored(self) -> bool:
+        return len(self.chunks) == len(self.dims)
 
     def axis(self, dim: str) -> int:
         require(dim in self.dims, f"there is no {dim}")
@@ -77,8 +83,9 @@ class Array:
 def relabel(array: Array, step: Json) -> Array:
     names = step["names"]
     if step["op"] == "drop_vars":
-        require(set(names) <= set(array.coords), "a coordinate is missing")
-        return replace(array, coords={k: v for k, v in array.coords.items() if k not in names})
+        require(set(names) <= array.scalars.union(array.coords), "a coordinate is missing")
+        coords = {name: labels for name, labels in array.coords.items() if name not in names}
+        return replace(array, coords=coords, scalars=array.scalars.difference(names))
     require(set(names) <= set(array.dims), "a dimension is missing")
     return replace(
         array,
@@ -112,4 +119,5 @@ def select(array: Array, step: Json) -> Array:
         cut |= {dim} if stop - start < length else set()
     coords = {dim: labels[box[dim]] for dim, labels in array.coords.items() if dim in dims}
     cells = np.asarray(array.cells[tuple(box.values())])
-    return Array(cells, dims, chunks, origin, coords, frozenset(cut))
+    scalars = array.scalars.union(array.coords.keys() - coords.keys())
+    return Array(cells, dims, chunks, origin, coords, frozenset(cut), scalars)

@@ -62,7 +62,7 @@ def period(times: NDArray[Any], name: str) -> NDArray[Any]:
     )
     is_end = name.endswith("E")
     edge = (first + is_end * _MONTHS[name]).astype("M8[M]").astype("M8[D]")
-    return np.asarray(edge - int(is_end), "M8[h]")
+    return np.asarray(edge - np.timedelta64(int(is_end), "D"), "M8[h]")
 
 
 def every_period(times: NDArray[Any], name: str) -> NDArray[Any]:

@@ -75,12 +75,14 @@ class Plan:
             arrays = {name: _look_up(x, self.last, step["by"]) for name, x in arrays.items()}
         every = [self.last, *arrays.values()]
         dims = {dim for array in every for dim in array.dims}
-        frames = [it for it in every if len(it.chunks) == len(dims) == len(it.dims)]
+        frames = [it for it in every if it.is_stored and len(it.dims) == len(dims)]
         pairs = [pair for array in every for pair in array.coords.items()]
         # Equal dates in two units may keep either's numbers, so those of a period win.
         coords = dict(sorted(pairs, key=lambda pair: pair[1].dtype.kind == "M"))
         require(all(dates.same(coords[dim], labels) for dim, labels in pairs), "the labels differ")
-        frame = replace(frames[0] if frames else _joint_frame(every), coords=coords)
+        scalars = frozenset(name for array in every for name in array.scalars)
+        frame = frames[0] if frames else _joint_frame(every)
+        frame = replace(frame, coords=coords, scalars=scalars)
         given |= {name: _spread(array, frame) for name, array in arrays.items()}
         return frame, _spread(self.last, frame), given
 
@@ -102,8 +104,7 @@ def _cell_by_cell(step: Json, cells: Cells, operands: dict[str, Operand]) -> Any
 
 def _joint_frame(arrays: list[Array]) -> Array:
     """Every dimension as it first appears, with the grid of the first stored array that has it."""
-    stored = [array for array in arrays if len(array.chunks) == len(array.dims)]
-    require(stored, "no operand is stored")
+    stored = [array for array in arrays if array.is_stored]
     dims = list(dict.fromkeys(dim for array in arrays for dim in array.dims))
     shape, chunks, origin = [], [], []
     for dim in dims:
@@ -112,6 +113,8 @@ def _joint_frame(arrays: list[Array]) -> Array:
         shape.append(owner.cells.shape[axis])
         chunks.append(owner.chunks[axis] if owner.chunks else shape[-1])
         origin.append(owner.origin[axis] if owner.chunks else 0)
+    if not stored:
+        return Array(np.zeros(shape, bool), dims, [], [])
     cut = stored[0].cut & set(stored[0].dims)
     return Array(np.zeros(shape, bool), dims, chunks, origin, cut=cut)
 
@@ -131,7 +134,8 @@ def _look_up(table: Array, array: Array, by: str) -> Array:
     require(np.isin(labels, known).all(), "a group has no entry")
     cells = table.cells.take(np.searchsorted(known, labels), table.axis(name))
     coords = {dim: values for dim, values in table.coords.items() if dim != name}
-    return Array(cells, ["t" if dim == name else dim for dim in table.dims], [], [], coords)
+    dims = ["t" if dim == name else dim for dim in table.dims]
+    return Array(cells, dims, [], [], coords, scalars=table.scalars)
 
 
 def apply(array: Array, step: Json) -> Array:
@@ -142,4 +146,5 @@ def run(source: Array, steps: list[Json], opener: Opener | None = None) -> Plan:
     plan = Plan(source, opener)
     for step in steps:
         plan.add(step)
+    require(plan.last.is_stored, "the output rests on values alone")
     return plan

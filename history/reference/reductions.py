@@ -81,17 +81,19 @@ def _each_axis(array: Array, step: Json, total: _Total) -> Array:
     by = step.get("by")
     dims = step.get("dims") or (["t"] if by else array.dims)
     require(not by or "t" in dims, "the grouped dimension must be reduced")
+    # Before any dimension is dropped, since one with the groups' name is refused even if reduced.
+    groups = {"t": array.groups(by)} if by else {}
     for dim in sorted(dims, key=array.axis, reverse=True):
-        axis, is_grouped = array.axis(dim), by and dim == "t"
+        axis = array.axis(dim)
         lines, grid = np.moveaxis(array.cells, axis, 0), (array.chunks[axis], array.origin[axis])
-        name, labels = array.groups(by) if by and is_grouped else (dim, np.zeros(len(lines)))
+        name, labels = groups.get(dim, (dim, np.zeros(len(lines))))
         totals = [total(lines, labels == label, *grid) for label in np.unique(labels)]
         coords = {other: values for other, values in array.coords.items() if other != dim}
         array = replace(
             array,
             cells=np.stack(totals, axis),
             dims=[name if other == dim else other for other in array.dims],
-            coords=coords | {name: np.unique(labels)},
+            coords=coords | ({name: np.unique(labels)} if dim in groups else {}),
         )
-        array = array if is_grouped else select(array, {"op": "isel", "ranges": {dim: 0}})
+        array = array if dim in groups else select(array, {"op": "isel", "ranges": {dim: 0}})
     return array
