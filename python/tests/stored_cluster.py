@@ -23,9 +23,9 @@ from conftest import Cluster
 from support import lengthen_log, sea, write_series
 
 ARCHIVES = Path(__file__).parent / "stored"
-#: Voters find each other by address, so a stored cluster keeps its ports. A new one has this port
-#: and the next four.
-PORT = 25461
+#: Voters find each other by address, so a stored cluster keeps its ports. Those of a new one start
+#: here. Give each release others, so that their tests need not wait for each other.
+PORT = 25471
 NODES = 5
 
 
@@ -47,8 +47,13 @@ def running(folder: Path, *flags: object) -> Iterator[Cluster]:
     """Starts the cluster in a folder."""
     with reserved(folder) as cluster:
         cluster.run("up", *flags)
-        cluster.run("status", "--wait", "--wait-healthy", "--timeout", "3m")
+        settle(cluster)
         yield cluster
+
+
+def settle(cluster: Cluster) -> None:
+    """Waits until every node is up, and nothing is being repaired or moved."""
+    cluster.run("status", "--wait", "--wait-healthy", "--timeout", "3m")
 
 
 def fill(cluster: Cluster, scratch: Path) -> tuple[dict[str, xr.DataArray], dict[str, str]]:
@@ -117,13 +122,16 @@ def pack(cluster: Cluster, archive: Path) -> None:
     (lab / "cluster.json").write_text(json.dumps(cluster.file | {"nodes": nodes}))
     for path in [*lab.glob("*.log"), *lab.glob("*.pid")]:
         path.unlink()
-    with tarfile.open(draft := lab.parents[1] / "new", "w:xz", preset=8) as tar:
-        tar.add(lab.parent, ".", filter=disown)
+    pack_folder(lab.parent, archive)
+
+
+def pack_folder(folder: Path, archive: Path) -> None:
+    with tarfile.open(draft := folder.parent / "new", "w:xz", preset=8) as tar:
+        tar.add(folder, ".", filter=disown)
     archive.parent.mkdir(exist_ok=True)
     shutil.move(draft, archive)
+    print(f"Wrote {archive.stat().st_size} bytes to {archive}.")
 
 
 if __name__ == "__main__":
-    archive = ARCHIVES / f"{sys.argv[1]}.tar.xz"
-    make(archive)
-    print(f"Wrote {archive.stat().st_size} bytes to {archive}.")
+    make(ARCHIVES / f"{sys.argv[1]}.tar.xz")

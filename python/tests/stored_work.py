@@ -55,6 +55,4 @@ def make(archive: Path) -> None:
 
 
 if __name__ == "__main__":
-    archive = ARCHIVES / "running" / f"{sys.argv[1]}.tar.xz"
-    make(archive)
-    print(f"Wrote {archive.stat().st_size} bytes to {archive}.")
+    make(ARCHIVES / "running" / f"{sys.argv[1]}.tar.xz")

@@ -3,6 +3,7 @@
 import os
 import signal
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 from uuid import uuid4
@@ -31,6 +32,13 @@ def lengthen_log(client: halocline.Client) -> None:
     # A piece of labels that is repeated would be logged only once.
     text = "".join(map(str, range(900_000)))[: 5 << 20]
     client.put("filler", xr.DataArray([0], attrs={"filler": text}))
+
+
+def wait(condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + 180
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
 
 
 def pause(pid: int) -> None:

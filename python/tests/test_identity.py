@@ -4,8 +4,7 @@ import json
 import shutil
 import socket
 import subprocess
-import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
@@ -13,6 +12,7 @@ import pytest
 
 import halocline
 from conftest import Cluster
+from support import wait
 from test_impostors import impostor
 
 
@@ -51,13 +51,6 @@ class Machine:
     def client(self) -> halocline.Client:
         self.until_it_says("registered")
         return halocline.connect(f"http://{self.address}", token=self.token)
-
-
-def wait(condition: Callable[[], bool]) -> None:
-    deadline = time.monotonic() + 180
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.05)
 
 
 @pytest.fixture

@@ -1,6 +1,7 @@
 """Every cluster that a release has stored still opens, and takes new work."""
 
 import json
+import shutil
 import tarfile
 import time
 from pathlib import Path
@@ -10,10 +11,28 @@ import pytest
 import xarray as xr
 
 import halocline
+import stored_outside
+import stored_parity
+import stored_seal
 from careless_bucket import careless
-from stored_cluster import ARCHIVES, NODES, reserved, running
+from conftest import Cluster
+from servers import Servers
+from stored_cluster import ARCHIVES, NODES, reserved, running, settle
 from stored_nights import DAYS, LEVELLED, RECIPES, SEA, levelled
 from stored_work import WHOLE, offer_files
+from support import smoothed, wait
+
+
+def releases(kind: str = "") -> pytest.MarkDecorator:
+    """Runs a test with the `name` of each release's archive of a kind."""
+    names = sorted(path.name for path in (ARCHIVES / kind).glob("*.xz"))
+    assert names
+    return pytest.mark.parametrize("name", names)
+
+
+def is_earlier(name: str, cluster: Cluster) -> bool:
+    """Whether an archive is of an earlier release than the one that runs."""
+    return name != cluster.run("--version").stdout.split()[1] + ".tar.xz"
 
 
 def unpack(archive: Path, folder: Path) -> None:
@@ -28,7 +47,7 @@ def assert_whole(array: halocline.Array, cells: xr.DataArray) -> None:
     assert found["copies_good"] == 3 * found["bricks"] > 0
 
 
-@pytest.mark.parametrize("name", sorted(path.name for path in ARCHIVES.glob("*.xz")))
+@releases()
 def test_a_stored_cluster_opens(name: str, tmp_path: Path) -> None:
     unpack(ARCHIVES / name, tmp_path)
     expected = {path.stem: xr.load_dataarray(path) for path in tmp_path.glob("*.nc")}
@@ -53,7 +72,8 @@ def test_a_stored_cluster_opens(name: str, tmp_path: Path) -> None:
         longer = xr.concat([expected["sst"], night], "time")
         xr.testing.assert_equal(total.submit("heat").result().to_xarray(), longer.cumsum("time"))
     for path, old in marks.items():
-        assert json.loads(path.read_text())["formats"]["catalog"] > old["formats"]["catalog"]
+        is_raised = json.loads(path.read_text())["formats"]["catalog"] > old["formats"]["catalog"]
+        assert is_raised == is_earlier(name, cluster)
     assert not any("damaged" in log.read_text() for log in cluster.dir.glob("*.log"))
 
 
@@ -73,7 +93,7 @@ def test_nodes_that_are_upgraded_too_early_keep_their_formats(tmp_path: Path) ->
     assert formats() == before
 
 
-@pytest.mark.parametrize("name", sorted(path.name for path in ARCHIVES.glob("running/*.xz")))
+@releases("running")
 def test_an_upgrade_finishes_a_job_and_fails_an_import(name: str, tmp_path: Path) -> None:
     unpack(ARCHIVES / "running" / name, tmp_path)
     files = [xr.load_dataset(path)["sst"] for path in sorted(tmp_path.glob("files/*/*.nc"))]
@@ -84,13 +104,16 @@ def test_an_upgrade_finishes_a_job_and_fails_an_import(name: str, tmp_path: Path
     ):
         heat = client.job(3).result(timeout=120)
         xr.testing.assert_equal(heat.to_xarray().load(), WHOLE.cumsum("time"))
-        with pytest.raises(halocline.JobFailed, match="start the import again"):
-            client.job(2).result(timeout=120)
-        again = client.import_files("packed", "s3://sea/*.nc").result(timeout=120)
-        xr.testing.assert_equal(again.to_xarray().load(), xr.concat(files, "time"))
+        job = client.job(2)
+        if is_earlier(name, cluster):
+            with pytest.raises(halocline.JobFailed, match="start the import again"):
+                job.result(timeout=120)
+            job = client.import_files("packed", "s3://sea/*.nc")
+        packed = job.result(timeout=120)
+        xr.testing.assert_equal(packed.to_xarray().load(), xr.concat(files, "time"))
 
 
-@pytest.mark.parametrize("name", sorted(path.name for path in ARCHIVES.glob("nights/*.xz")))
+@releases("nights")
 def test_nightly_work_goes_on_after_the_upgrade(name: str, tmp_path: Path) -> None:
     unpack(ARCHIVES / "nights" / name, tmp_path)
     jobs = json.loads((tmp_path / "jobs.json").read_text())
@@ -106,10 +129,103 @@ def test_nightly_work_goes_on_after_the_upgrade(name: str, tmp_path: Path) -> No
             recipe.plan(sst).submit(output).result()
 
         # A job may have used a substitute, whose copy is then on its way to the replica.
-        cluster.run("status", "--wait", "--wait-healthy", "--timeout", "3m")
+        settle(cluster)
         for version, days in enumerate([*DAYS, len(SEA)], start=1):
             assert_whole(client[f"sst@{version}"], SEA[:days])
             for output, recipe in RECIPES.items():
                 assert_whole(client[f"{output}@{version}"], recipe.expected(SEA[:days]))
         assert not any(node["suspicion"] for node in client.status()["nodes"])
     assert not any("damaged" in log.read_text() for log in cluster.dir.glob("*.log"))
+
+
+def assert_striped(client: halocline.Client) -> None:
+    """Every version with parity has its cells, and all its bricks and rows are sound."""
+    for version, cells in stored_parity.STRIPED.items():
+        array = client[version]
+        xr.testing.assert_equal(array.to_xarray().load(), cells)
+        found = array.verify()
+        assert array.protection == "parity"
+        assert found["copies_good"] > found["bricks"] > 0
+        assert found["copies_damaged"] == found["copies_unreachable"] == 0
+
+
+@releases("parity")
+def test_stored_parity_and_rims_serve_new_work(name: str, tmp_path: Path) -> None:
+    unpack(ARCHIVES / "parity" / name, tmp_path)
+    with running(tmp_path / "lab") as cluster, halocline.connect(cluster.dir) as client:
+        assert_striped(client)
+        stored, whole = stored_parity.STORED, stored_parity.SEA
+        for source, cells in {"sst": stored, "heat": stored.cumsum("time")}.items():
+            job = client[source].smooth(("lat", "lon"), center_weight=2).submit("softer")
+            due = smoothed(cells.values, center_weight=2)
+            np.testing.assert_array_equal(job.result().read(), due)
+            assert job.stats["halos_from_rims"] > 0
+        total = client.put("sst", whole[-1:], append_dim="time").cumsum("time", missing="zero")
+        xr.testing.assert_equal(total.submit("heat").result().to_xarray(), whole.cumsum("time"))
+        assert not any(node["suspicion"] for node in client.status()["nodes"])
+    assert not any("damaged" in log.read_text() for log in cluster.dir.glob("*.log"))
+
+
+@releases("parity")
+def test_stored_parity_does_without_two_nodes_folders(name: str, tmp_path: Path) -> None:
+    unpack(ARCHIVES / "parity" / name, tmp_path)
+    for node in (gone := {3, 4}):
+        shutil.rmtree(tmp_path / "lab" / f"node{node}")
+    with reserved(tmp_path / "lab") as cluster:
+        for node in sorted(set(range(len(cluster.file["nodes"]))) - gone):
+            cluster.run("up", "--only", node)
+        with halocline.connect(cluster.dir) as client:
+            for version, cells in stored_parity.STRIPED.items():
+                xr.testing.assert_equal(client[version].to_xarray().load(), cells)
+            cluster.run("up")
+            settle(cluster)
+            assert_striped(client)
+
+
+@releases("sealed")
+def test_a_sealed_cluster_with_several_disks_resumes(
+    name: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with Servers(tmp_path, NODES) as servers:
+        shutil.rmtree(keys := tmp_path / "keys")
+        unpack(ARCHIVES / "sealed" / name, tmp_path)
+        servers.token = (tmp_path / "token").read_text()
+        monkeypatch.setenv("HALOCLINE_TOKEN", servers.token)
+        mixed = servers.tool.run(*servers.command(0, "0a", "1b"), check=False)
+        assert "different nodes" in mixed.stderr
+
+        stored_seal.start(servers)
+        wait(lambda: all(is_sealed(it, servers.token) for it in servers.addresses))
+        assert f"resumed on {NODES} nodes" in servers.run("resume", f"--secrets={keys}")
+        with servers.healthy() as client:
+            assert_whole(client["sst"], stored_seal.SEA)
+            assert_whole(client["heat"], stored_seal.SEA.cumsum("time"))
+            assert [node["failed_disks"] for node in client.status()["nodes"]] == [[]] * NODES
+
+
+def is_sealed(address: str, token: str) -> bool:
+    with pytest.raises(halocline.Unavailable) as refusal:
+        halocline.connect(f"https://{address}", token=token, timeout=0.5)["sst"]
+    return "sealed for a move" in str(refusal.value)
+
+
+@releases("outside")
+def test_a_backup_exports_and_saved_plans_serve_a_new_cluster(name: str, tmp_path: Path) -> None:
+    unpack(ARCHIVES / "outside" / name, folder := tmp_path / "stored")
+    whole = stored_outside.SEA
+    with (
+        stored_outside.site(tmp_path / "lab", folder) as cluster,
+        halocline.connect(cluster.dir) as client,
+    ):
+        cluster.run("restore-backup", f"file://{folder}/vault")
+        settle(cluster)
+        for version, cells in stored_outside.STORED.items():
+            assert_whole(client[version], cells)
+        for export in stored_outside.EXPORTS:
+            cluster.run("import", folder / export, "exported", "--overwrite")
+            xr.testing.assert_equal(client["exported"].to_xarray().load(), whole[:-1])
+            assert client["exported"].key == client["sst"].key == {"time": ("time",)}
+        client.put("sst", whole[-1:], append_dim="time")
+        for output, plan in stored_outside.PLANS.items():
+            cluster.run("run", folder / f"{output}.json", output)
+            xr.testing.assert_allclose(client[output].to_xarray().load(), plan(whole), atol=1e-5)
