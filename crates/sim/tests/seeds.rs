@@ -69,3 +69,8 @@ fn a_seed_decides_every_message() {
     assert_eq!(first, [100, 101, 102, 103].map(run));
     assert_ne!(first[0].trace, first[1].trace);
 }
+
+#[test]
+fn a_job_ends_while_its_coordinator_reaches_only_some_nodes() {
+    assert!(run(1616).commits > 0);
+}

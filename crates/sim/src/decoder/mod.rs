@@ -56,6 +56,9 @@ fn check_stripe(
     for (place, shard) in stripe.shards().enumerate() {
         let replicas = at.placement.replicas(shard);
         let is_tripled = replicas.len() == 3;
+        let apart = BTreeSet::from_iter(replicas.iter().map(|it| cluster.node_at(&it.addr)));
+        let due = if is_tripled { 3 } else { 1 };
+        ensure!(apart.len() == due, Corrupt, "place {place} is on nodes {apart:?}, not on {due}");
         let node = cluster.node_at(&replicas[if is_tripled { copy } else { 0 }].addr);
         ensure!(is_tripled || nodes.insert(node), Corrupt, "node {node} has two places");
         let path = format!("shards/{}.{}.{shard}", cells.job, cells.index);

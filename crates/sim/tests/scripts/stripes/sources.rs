@@ -64,6 +64,18 @@ fn a_mean_reads_it_once() {
     });
 }
 
+/// Each cell goes to two keepers. The array is large enough for its cells to outweigh the calls.
+#[test]
+fn its_holders_relay_it_twice_and_no_more() {
+    for sharing in [Sharing::Always, Sharing::Never] {
+        play(&cluster(sharing), async |client, _| {
+            let (source, _) = striped_source(client).await;
+            let sent = count(client, &source, &json!([{"op": "abs"}]), "bytes_sent").await;
+            assert!((1.8..2.5).contains(&sent), "{sent}");
+        });
+    }
+}
+
 /// One rebuilding of a node's share sends three quarters of a source. The rest goes to voters and substitutes.
 #[test]
 fn a_stalled_holders_shards_are_rebuilt_once_for_all_their_voters() {
