@@ -33,3 +33,24 @@ Samples cannot show that two fields of one type have changed places. Deriving ea
 rename would demand a new protocol. So the file also lists each type's members, and a name may change but not move.
 
 Bytes that a message carries for another crate are not covered: the work of an import or an export, and a question for a plan's witness.
+
+## The formats that 0.4.0 adds
+
+Each commit is the last that changed what is written. The archives are under `python/tests/stored`, and `scripts/make-stored-cluster` makes them.
+
+| Format | Commit | Archive |
+|---|---|---|
+| Catalog 3 as a whole, which 55e651f numbered | cd78f21 | `0.4.0`, with a snapshot and a log; `running` and `nights`, with unfinished jobs |
+| Its packed shards | 5ea2bb7 | `0.4.0` |
+| Its stripes, and their tripled places | f3f931d, d38b453 | `parity` |
+| A job's trusted checks. A file's time of checking is stored as before | d92f6b6 | `parity` |
+| Reservations, and the pins and revivals of backups | f7ec091, 2813d78 | None. `catalog/golden/stored-0.4.0.txt` has every kind of command |
+| Rows of parity | 0124207 | `parity` |
+| The hashes of a brick's stored tiles | 2b68222 | Every cluster |
+| Rims | 88022a0 | `parity` |
+| Compressed totals | 1eb0c47 | `nights` |
+| A disk's label and epoch | dc4cdbd | `sealed` |
+| Seals and lineages | 86458f6 | `sealed` |
+| Backups, format 1 | 2813d78 | `outside`, `backups` |
+| An archive's key, in labels and exports | a07c3ad | `outside` |
+| Plans that are saved from `latest`, and their last new steps | 22902cc, 41647a2 | `outside` |
