@@ -4,6 +4,7 @@ One file for each design decision: the problem, the options with their numbers, 
 Figures here belong to the commits that they name. The main ones are in [docs/performance.md](../docs/performance.md).
 Older entries also use older [words](../ARCHITECTURE.md#words): *keeper* for replica, *group* for replica set, *stand-in* for substitute,
 *page* for manifest, *order* for assignment, and *rim* for boundary.
+The testers, reviewers and developers that entries name were all language models.
 
 The tag `first-version` is **d5ac753**, the first commit that was run through the whole job. Later speed is measured
 against it. The losing sides of the trade-offs are in a7839ef, the rival codecs in 7eab3bd, and the naive carries in 66ef5c0.
