@@ -85,6 +85,12 @@ class Grower(Client):
         region = dict(zip(array["dims"], box, strict=True))
         return self._open(array, [b - a for a, b in box], {"region": region})
 
+    def rewrite_early_days(self, array: Json) -> Edit:
+        """Sure to change something, where a patch of one cell may put NaN in place of NaN."""
+        length, *plane = array["shape"]
+        start = self.rng.randrange(length // 4)
+        return self._open(array, [11, *plane], {"region": {"t": [start, start + 11]}})
+
     def finish(self, edit: Edit) -> Json | None:
         """Reads nothing afterwards, so that no node has been prompted to look the name up."""
         finished = self.send(*edit)

@@ -95,14 +95,13 @@ def _grow_in_peace(grower: Grower) -> None:
     for steps, write in [
         (FORWARD, grower.append),
         (SMOOTH, grower.append),
-        (BACKWARD, grower.patch),
+        # A backward sum keeps only what follows the write, so that stays out of the last bricks.
+        (BACKWARD, grower.rewrite_early_days),
     ]:
         if not (before := grower.call("open", {"name": name})).ok:
             return
         grower.rerun(name, steps)
-        # A backward sum keeps only what follows the patch, so that stays out of the last bricks.
-        half = {"shape": [50, *before.reply["shape"][1:]]} if steps is BACKWARD else {}
-        grower.finish(write(before.reply | half))
+        grower.finish(write(before.reply))
         grower.rerun(name, steps)
     if (last := grower.call("open", {"name": name})).ok:
         for edit in [grower.append(last.reply), grower.append(last.reply)]:
