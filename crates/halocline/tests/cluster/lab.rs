@@ -195,6 +195,18 @@ impl Lab {
             .any(|it| it.to_string_lossy().contains(&folders))
     }
 
+    /// Whether a job has made a file on any node. It looks in no other job's folders, so it is
+    /// quick enough to catch a job that writes only briefly.
+    pub fn has_written(&self, job: impl std::fmt::Display) -> bool {
+        let prefix = format!("{job}.");
+        let roots = self.cluster.nodes.iter().map(|node| node.dir.join("shards"));
+        let mut folders = roots.flat_map(fs::read_dir).flatten().flatten();
+        folders.any(|folder| {
+            folder.file_name().to_string_lossy().starts_with(&prefix)
+                && fs::read_dir(folder.path()).is_ok_and(|mut files| files.next().is_some())
+        })
+    }
+
     /// The size of those files on all nodes.
     pub fn stored_bytes(&self) -> u64 {
         let files = (0..self.size()).flat_map(|node| self.files(node));

@@ -142,10 +142,10 @@ async fn local_carries_outlive_two_replicas_that_are_erased_in_mid_job() {
     let has_local_carries = healthy.count("carry_bytes_sent") == 0 || healthy.count("hedges") > 0;
     assert!(has_local_carries, "the array is too narrow for local carries");
 
-    let (steps, idle) = (json!([fill, sum, fill, sum, fill, sum, fill, sum]), lab.stored_bytes());
+    let steps = json!([fill, sum, fill, sum, fill, sum, fill, sum]);
     let request = scene.source.request(&steps, "out");
     let job = lab.via(0).submit(&request, Duration::ZERO).await.unwrap();
-    eventually("the job writes", async || lab.stored_bytes() > idle).await;
+    eventually("the job writes", async || lab.has_written(job.id)).await;
     let fault_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
     lab.erase(&[2, 5]).await;
     let job = lab.end(job).await;
