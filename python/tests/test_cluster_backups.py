@@ -51,11 +51,21 @@ def refusal(site: Site, *arguments: object) -> str:
 
 def record(site: Site, name: str) -> list[Any]:
     """All that a user can learn of a name's versions, apart from the room that they take."""
-    room = dict.fromkeys(["stored_bytes", "rim_bytes", "disk_bytes", "protection"])
+    room = dict.fromkeys(["stored_bytes", "rim_bytes", "protection"])
     listed = [it | room for it in ask(site, "versions", name)]
     arrays = site.client.versions(name)
     labels = [repr((it.attrs, it.to_xarray().coords.to_dataset().to_dict())) for it in arrays]
     return [listed, labels, [hash(array.read().tobytes()) for array in arrays]]
+
+
+def assert_full_copies(site: Site, name: str, copies: int = 3) -> None:
+    """What `record` leaves out: a restore gives every version copies, whatever it had."""
+    for listed in ask(site, "versions", name):
+        array = site.client.open(name, listed["version"])
+        assert (listed["protection"], array.protection) == ("copies", "copies")
+        assert array.disk_bytes == copies * listed["stored_bytes"] > 0
+        found = array.verify()
+        assert found["copies_good"] >= copies * found["bricks"]
 
 
 def fill(site: Site) -> None:
@@ -102,6 +112,7 @@ def test_a_restore_brings_back_names_versions_owners_and_bits(old: Site) -> None
         assert ask(new, "restore-backup", url)["versions"] == 5
         for name in ["heat", "old", "sst"]:
             assert record(new, name) == record(old, name)
+            assert_full_copies(new, name)
         assert new.client["mean"].version == 2
         assert_same(new.client["mean"].read(), old.client["mean"].read())
         assert [array.name for array in new.client.list()] == ["heat", "mean", "sst"]
@@ -211,7 +222,7 @@ def test_parity_is_backed_up_with_two_holders_down_and_restored_on_one_node(tmp_
         new.cluster.run("restore-backup", url, "--only", "heat")
         assert [array.name for array in new.client.list()] == ["heat"]
         assert record(new, "heat") == before
-        assert new.client["heat"].protection == "copies"
+        assert_full_copies(new, "heat", copies=1)
 
 
 def test_both_go_on_through_a_purge_and_the_loss_of_two_nodes(minio: str, tmp_path: Path) -> None:
@@ -242,6 +253,10 @@ def test_both_go_on_through_a_purge_and_the_loss_of_two_nodes(minio: str, tmp_pa
                 kill_the_driver_and_the_leader(new)
             restore.result()
             assert [record(new, name) for name in NAMES] == before
+            new.cluster.run("up")
+            new.cluster.run("status", "--wait-healthy", "--timeout=3m")
+            for name in NAMES:
+                assert_full_copies(new, name)
 
 
 def test_a_backup_of_format_1_is_restored_and_a_later_format_is_refused(tmp_path: Path) -> None:
