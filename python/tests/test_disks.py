@@ -1,6 +1,7 @@
 """Nodes that are given several folders."""
 
 import json
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -32,7 +33,11 @@ def test_a_node_goes_on_without_a_disk_which_is_named_and_replaced(servers: Serv
     for node in range(5):
         servers.start(node, "abc")
     put(servers, "sst")
-    client, held = servers.healthy(), servers.shards("0?")
+    client = servers.healthy()
+    # If node 0 stood in for a slow one, it has shards that it is about to give up for good.
+    wait(lambda: client.status()["move_bytes"] == 0)
+    wait(lambda: set(Counter(servers.shards("??")).values()) == {3})
+    held = servers.shards("0?")
     ids = [node["id"] for node in client.status()["nodes"]]
     assert all(servers.shards(f"0{letter}") for letter in "abc")
 
