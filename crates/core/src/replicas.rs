@@ -18,24 +18,18 @@ pub struct ReplicaSet {
 pub struct Choice {
     turn: u64,
     first: Option<NodeId>,
-    last: Option<NodeId>,
 }
 
 impl Choice {
     /// Starts at the member that this number picks. All callers with the same number ask the same
     /// member, so it works once for all of them, and different numbers spread the work.
     pub fn turn(turn: u64) -> Self {
-        Self { turn, first: None, last: None }
+        Self { turn, first: None }
     }
 
     /// The same, but this node comes first if it is in the set.
     pub fn with_first(self, node: NodeId) -> Self {
         Self { first: Some(node), ..self }
-    }
-
-    /// The same, but this node comes after the other members.
-    pub fn with_last(self, node: NodeId) -> Self {
-        Self { last: Some(node), ..self }
     }
 }
 
@@ -67,7 +61,6 @@ impl ReplicaSet {
         if !members.is_empty() {
             members.rotate_left((choice.turn % members.len() as u64) as usize);
         }
-        members.sort_by_key(|peer| Some(peer.id) == choice.last);
         nodes.sort_by_key(|peer| Some(peer.id) != choice.first);
         nodes
     }
@@ -87,7 +80,6 @@ mod tests {
     fn members_take_turns_and_the_others_come_last() {
         assert_eq!(order(Choice::turn(0)), [0, 1, 2, 3, 4]);
         assert_eq!(order(Choice::turn(5)), [2, 0, 1, 3, 4]);
-        assert_eq!(order(Choice::turn(1).with_last(NodeId(1))), [2, 0, 1, 3, 4]);
         assert_eq!(order(Choice::turn(1).with_first(NodeId(3))), [3, 1, 2, 0, 4]);
     }
 }
