@@ -21,6 +21,8 @@ pub struct Settings {
     /// Store new arrays in bricks of this size [default: chosen for each array]
     #[arg(long, value_name = "SIZE", value_parser = brick_size)]
     pub brick_bytes: Option<u64>,
+    // It saves the codec's CPU. It is off because jobs were slower with it, even on one core. Turn it
+    // on only for cells that do not compress: see journal/compression.md.
     /// Store new cells uncompressed
     #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true)]
     #[arg(default_missing_value = "true")]
@@ -61,6 +63,9 @@ pub struct Settings {
     /// The PEM private key of that certificate
     #[arg(long, value_name = "FILE", requires = "tls_cert", value_parser = absolute)]
     pub tls_key: Option<PathBuf>,
+    // It keeps scripts that use `http://` working. It is off because another user could take their
+    // tokens. Turn it on only on a machine that nobody else uses: see
+    // journal/bugs/60-plain-http-and-a-stopped-nodes-port.md.
     /// Accept tokens without TLS on loopback. A program on a stopped node's port can then hear them
     #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true)]
     #[arg(default_missing_value = "true")]
