@@ -6,6 +6,7 @@
 //!
 //! A node with nothing to delete or to fill does not call the catalog at all.
 
+mod check;
 mod copy;
 mod fit;
 mod garbage;
@@ -15,6 +16,7 @@ mod repair;
 mod restore;
 mod scrub;
 mod setbacks;
+mod state;
 mod verify;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -24,8 +26,9 @@ use garbage::{DiskListing, Sorted};
 use halocline_catalog::{Directives, Holdings, Inquiry, ReplicaState};
 use halocline_core::{Counter, Result, ShardId};
 use parking_lot::Mutex;
-use repair::{Left, RepairState};
+use repair::Left;
 pub use restore::Restorer;
+use state::RepairState;
 use tokio::{
     sync::Notify,
     time::{Instant, sleep},

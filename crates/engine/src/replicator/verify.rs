@@ -1,28 +1,21 @@
-//! Reading stored bricks only to check them: when a user asks, or something has raised an alarm.
+//! Having every copy of a version checked, and counting what is found.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use futures::{
-    StreamExt, TryStreamExt,
-    future::{self, join_all},
-    stream,
-};
-use halocline_catalog::{Holdings, Version};
-use halocline_core::{BrickId, Digest, Peer, Result, ShardId, Stripe, ensure};
-use halocline_store::{Entry, Manifest, is_shortage};
+use futures::{StreamExt, future::join_all, stream};
+use halocline_catalog::Version;
+use halocline_core::{BrickId, Peer, Result, Stripe, ensure};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::{REPAIR_USER, RETRY_AFTER, fit::find_misfits};
-use crate::{local::errand, replicator::Replicator, wire::Check};
+use super::RETRY_AFTER;
+use crate::{replicator::Replicator, wire::Check};
 
 /// How long a live replica that gives no answer is asked again, if a brick would seem lost without it.
 const ASK_AGAIN_FOR: Duration = Duration::from_secs(5);
-/// One brick of a shard is read while the next is opened, or the check of the last is recorded.
-const BRICKS_AT_ONCE: usize = 2;
 
 /// What reading every copy of a version found.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,14 +81,6 @@ struct Row {
     absent_members: u64,
 }
 
-/// What a check has read, or None if it has found damage.
-fn unless_damaged<T>(checked: Result<T>) -> Result<Option<T>> {
-    match checked {
-        Err(error) if is_shortage(&error) => Err(error),
-        checked => Ok(checked.ok()),
-    }
-}
-
 /// How many of a shard's bricks some replica has found sound.
 fn found_sound(answers: &[Result<Vec<BrickId>>]) -> usize {
     answers.iter().flatten().flatten().collect::<BTreeSet<_>>().len()
@@ -148,25 +133,6 @@ impl Replicator {
         Ok(found)
     }
 
-    /// Has the holders of a parity's stripe check their shards, and so mend what it does not cover.
-    pub(super) async fn check_members(&self, parity: ShardId) -> Result<()> {
-        let (catalog, peers) = (&self.local.catalog, &self.local.peers);
-        let located = catalog.locate_recent(parity.stage, &[parity.index]).await?;
-        let members = located.stripe_of(parity.index).map(|stripe| stripe.members.clone());
-        let located = catalog.locate(parity.stage, Some(members.unwrap_or_default())).await?;
-        let mut checks = Vec::new();
-        for (&index, &manifest) in &located.manifests {
-            for holder in located.placement.replicas(index) {
-                let call = Check { shard: parity.stage.shard(index), manifest, is_member: true };
-                checks.push(async move {
-                    peers.while_alive(&holder, peers.send(&holder, call, None)).await
-                });
-            }
-        }
-        join_all(checks).await;
-        Ok(())
-    }
-
     /// What each of a shard's replicas finds sound, of so many bricks. It fails rather than call a
     /// brick lost that a live replica has not been able to look at.
     async fn check_copies(
@@ -216,56 +182,5 @@ impl Replicator {
                 return Ok(answers);
             }
         }
-    }
-
-    /// The shard's bricks that are sound here. The store raises the alarm about the others.
-    pub(crate) async fn check(&self, call: Check) -> Result<Vec<BrickId>> {
-        let Check { shard, manifest, is_member } = call;
-        let reading =
-            self.local.store.blocking(move |store| store.manifest_uncached(shard, manifest));
-        let check = async |(brick, entry)| -> Result<_> {
-            let checked = self.local.check_brick(shard, entry, &errand(REPAIR_USER)).await;
-            Ok(unless_damaged(checked)?.map(|_| (brick, entry)))
-        };
-        let checks = stream::iter(unless_damaged(reading.await)?.unwrap_or_default().0).map(check);
-        let mut sound: BTreeMap<BrickId, Entry> =
-            checks.buffered(BRICKS_AT_ONCE).try_filter_map(future::ok).try_collect().await?;
-        if is_member {
-            let misfits = find_misfits(&self.local, shard, sound.values().copied().collect()).await;
-            sound.retain(|_, entry| !misfits.contains(entry));
-        }
-        Ok(sound.into_keys().collect())
-    }
-
-    /// The alarms that are true. One is also raised by a request for a brick that has yet to arrive.
-    pub(super) async fn confirm(
-        &self,
-        alarms: &BTreeSet<ShardId>,
-        holdings: &Holdings,
-    ) -> BTreeSet<ShardId> {
-        let mut damaged = alarms.clone();
-        let kept = holdings.sets.iter().flat_map(|set| &set.shards);
-        for &(shard, manifest) in kept.filter(|(shard, _)| alarms.contains(shard)) {
-            // An alarm from now on is a new one.
-            self.alarms.damaged.lock().remove(&shard);
-            if self.is_sound(shard, manifest).await {
-                damaged.remove(&shard);
-            } else {
-                self.alarms.damaged.lock().insert(shard);
-            }
-        }
-        damaged
-    }
-
-    /// A brick that has failed a read is no longer had, so real damage is seldom read again.
-    async fn is_sound(&self, shard: ShardId, manifest: Digest) -> bool {
-        let found =
-            self.local.store.blocking(move |store| store.find_manifest(shard, manifest)).await;
-        let Ok(Manifest(bricks)) = found else { return false };
-        bricks.values().all(|&entry| self.local.store.has(shard, entry))
-            && self
-                .check(Check { shard, manifest, is_member: false })
-                .await
-                .is_ok_and(|it| it.len() == bricks.len())
     }
 }

@@ -8,6 +8,7 @@
 //! waits for no other node. So a taker may hold any turn and any other memory while it waits.
 
 mod open;
+mod places;
 mod pool;
 mod rebuild;
 mod relay;
@@ -25,8 +26,8 @@ use tokio::time::timeout;
 use self::rebuild::Rebuilder;
 pub use self::{
     open::{LoadedBrick, OpenBrick},
+    places::Places,
     pool::Pool,
-    rebuild::Places,
     relay::{Feed, Holder, Lane, Pace, Relay, Turns},
     run::{Run, run_length},
 };

@@ -11,11 +11,11 @@ use futures::{
     future::{BoxFuture, join_all, select_ok},
     stream::{self, FuturesUnordered},
 };
-use halocline_core::{BrickId, Digest, Peer, Result, ShardId, Stripe, error};
+use halocline_core::{BrickId, Peer, Result, Stripe, error};
 use halocline_kernels::tile;
 use halocline_platform::Account;
 use halocline_store::{
-    Buffer, Contents, Manifest,
+    Contents, Manifest,
     parity::{Member, RowIndex, StoredForm},
 };
 use tokio::{
@@ -23,9 +23,13 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Run, Source};
+use super::{
+    Run, Source,
+    places::{Age, Places, read_index},
+    relay::spawn,
+};
 use crate::{
-    local::{LocalNode, Peers, RowHead},
+    local::{Peers, RowHead},
     timeouts,
     wire::{Call, EncodedCells, Named, StoredTile},
 };
@@ -33,27 +37,11 @@ use crate::{
 /// The rows whose indexes are fetched at once, to rebuild a manifest.
 const ROWS_AT_ONCE: usize = 8;
 
-/// Where each place of a stripe is now.
-pub struct Places {
-    pub stripe: Stripe,
-    /// By place, the copies of its shard and the hash of its manifest.
-    pub shards: Vec<(Source, Digest)>,
-    /// The place of the shard that was asked about.
-    pub own: usize,
-}
-
 /// What is known of one row.
 struct Row {
     places: Places,
     number: BrickId,
     head: Arc<RowHead>,
-}
-
-/// How old the catalog's word on the places may be.
-#[derive(Clone, Copy)]
-enum Age {
-    Recent,
-    Fresh,
 }
 
 /// Rebuilds one shard. Its futures are boxed, since they use other sources in turn.
@@ -109,9 +97,7 @@ impl Source {
         let Some(rebuilder) = &self.rebuilder else { return self.ask(call).await };
         let start = || {
             let (rebuilder, source) = (rebuilder.clone(), self.clone());
-            let (task, rebuilt) = async move { rebuild(&rebuilder, &source).await }.remote_handle();
-            tokio::spawn(task);
-            rebuilt.boxed()
+            spawn(async move { rebuild(&rebuilder, &source).await }).boxed()
         };
         self.local.peers.any_or(self.peers.clone(), call, start, &self.account).await
     }
@@ -121,82 +107,6 @@ impl Source {
         let row = Row::find(self, brick, Age::Recent).boxed().await?;
         Ok(member(&row.head.index, row.places.own)?.forms.clone())
     }
-}
-
-impl Places {
-    /// Asks the catalog about the stripe that a shard is in.
-    pub async fn of(local: &LocalNode, shard: ShardId, account: &Account) -> Result<Self> {
-        Self::locate(local, shard, Age::Fresh, account).await
-    }
-
-    async fn locate(
-        local: &LocalNode,
-        shard: ShardId,
-        age: Age,
-        account: &Account,
-    ) -> Result<Self> {
-        let located = local.catalog.locate_recent(shard.stage, &[shard.index]).await?;
-        let stripe = located.stripe_of(shard.index).cloned();
-        let stripe = stripe.ok_or_else(|| error!(Unavailable, "no other node has it"))?;
-        let shards = Vec::from_iter(stripe.shards());
-        let located = match age {
-            Age::Recent => local.catalog.locate_recent(shard.stage, &shards).await?,
-            Age::Fresh => local.catalog.locate(shard.stage, Some(shards)).await?.into(),
-        };
-        let place = |index| {
-            let nodes = located.placement.replicas(index);
-            let source = Source::new(local, shard.stage.shard(index), &nodes, account);
-            (source.held(nodes.contains(local.me())), located.manifests[&index])
-        };
-        let own = stripe.place_of(shard.index).expect("it is the shard's stripe");
-        Ok(Self { shards: stripe.shards().map(place).collect(), stripe, own })
-    }
-
-    fn nodes(&self) -> impl Iterator<Item = (&[Peer], bool)> {
-        self.shards.iter().map(|(source, _)| (&source.peers[..], source.is_held))
-    }
-
-    /// The head of one of its rows, which the node fetches once for all its readers.
-    async fn head(&self, row: BrickId) -> Result<Arc<RowHead>> {
-        let (source, manifest) = self.shards.last().expect("a stripe has places");
-        let read = |parity, rows| async move { read_index(parity, &rows, row).await };
-        source.local.row_heads.get((*manifest, row), self.either_parity(read)).await
-    }
-
-    /// What the first parity to answer gives.
-    async fn either_parity<'a, T, F: Future<Output = Result<T>>>(
-        &'a self,
-        ask: impl Fn(&'a Source, Manifest) -> F,
-    ) -> Result<T> {
-        let ask = &ask;
-        let asking = self.shards[self.stripe.members.len()..].iter().map(|(parity, hash)| {
-            Box::pin(async move { ask(parity, parity.manifest(*hash).await?).await })
-        });
-        Ok(select_ok(Vec::from_iter(asking)).await?.0)
-    }
-}
-
-impl Source {
-    /// The index of one of a parity shard's rows.
-    pub async fn row_index(&self, row: halocline_store::Entry) -> Result<RowIndex> {
-        Ok(read_index(self, &Manifest([(row.key.brick, row)].into()), row.key.brick).await?.index)
-    }
-}
-
-/// Reads a row's index from its first slots.
-async fn read_index(parity: &Source, rows: &Manifest, row: BrickId) -> Result<RowHead> {
-    let entry = rows.entry(row)?;
-    let contents = parity.open(entry).await?.contents().clone();
-    let (mut bytes, mut cells) = (Vec::new(), Buffer::default());
-    for run in Run::all(Named::Entry(entry), contents.dtype, contents.tiling.clone()).split(1) {
-        let slot = parity.read_stored(&run, true, |mut slots| slots.remove(0)).await?;
-        contents.decode(&[run.tiles[0], 0], &slot.cells.encoded, &mut cells)?;
-        bytes.extend_from_slice(&cells);
-        if let Some(index) = RowIndex::read(&bytes)? {
-            return Ok(RowHead { contents, index });
-        }
-    }
-    Err(error!(Corrupt, "a row of parity has no index"))
 }
 
 fn member(index: &RowIndex, place: usize) -> Result<&Member> {
