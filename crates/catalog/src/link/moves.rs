@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use halocline_core::{Error, Peer, Result, ensure, error};
 
-use super::{Link, gather};
+use super::{Link, greetings::gather};
 use crate::{lineage::Hold, wire::Greeting};
 
 pub(crate) fn sealed_for_a_move() -> Error {

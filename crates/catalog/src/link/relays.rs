@@ -15,7 +15,7 @@ use tokio::{
     time::{Instant, sleep, timeout, timeout_at},
 };
 
-use super::{Link, gather};
+use super::{Link, greetings::gather};
 use crate::{
     Member, timeouts,
     wire::{Greeting, Request},

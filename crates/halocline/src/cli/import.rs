@@ -1,5 +1,7 @@
 //! `import`.
 
+mod sending;
+
 use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
@@ -7,11 +9,12 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
-use halocline_core::{Digest, ErrorKind, Key, Region, check_name};
+use anyhow::{Result, bail, ensure};
+use halocline_core::{Digest, ErrorKind, Key, check_name};
 use halocline_formats::{ExportedGrid, INCOMPLETE, LEFT_OUT, Question, Source};
 use tokio::sync::Mutex;
 
+use self::sending::Sending;
 use super::{
     bookmark::{Bookmark, standing},
     datasets, jobs, placing,
@@ -21,7 +24,7 @@ use super::{
 use crate::{
     client::{Client, Placing, committed, request_id},
     interrupt::Interrupt,
-    model::{Job, JobState, NewImport, NewUpload, Origin, Part, Upload},
+    model::{Job, NewImport, NewUpload, Origin},
     output::{Output, Unit, complain, counted},
 };
 
@@ -317,72 +320,5 @@ fn report_masked(job: &Job, masked: u64) {
             "note: the reused chunks were not read again, so any of their cells that the \
              variable's valid range masked are not counted; {REMEDY}"
         ));
-    }
-}
-
-/// This machine's files, on their way to the cluster.
-struct Sending<'a> {
-    client: &'a Client,
-    source: Arc<Source>,
-    bookmark: Option<Bookmark>,
-    interrupt: Mutex<Interrupt>,
-    out: Output,
-}
-
-impl Sending<'_> {
-    /// The upload that a crash left open or unreported, or else a new one.
-    async fn open(&self, mut request: NewUpload) -> Result<Upload> {
-        if let Some(note) = &self.bookmark
-            && let Some(id) = note.request_id()
-        {
-            request.request_id = id.into();
-            let earlier = self.client.open_upload(&request).await;
-            let job = earlier.as_ref().map(|it| it.job.clone()).map_err(Clone::clone);
-            if standing(self.client, note, job, request.append_dim.as_deref()).await?.is_some() {
-                return Ok(earlier?);
-            }
-        }
-        request.request_id = request_id();
-        self.bookmark.iter().for_each(|bookmark| bookmark.note_request(&request.request_id));
-        Ok(self.client.open_upload(&request).await?)
-    }
-
-    async fn send(&self, request: NewUpload) -> Result<Job> {
-        let Self { client, source, bookmark, out, .. } = self;
-        let interrupt = &mut *self.interrupt.lock().await;
-        let upload = interrupt.or(self.open(request)).await??;
-        let (job, schema) = (upload.job.clone(), &source.schema);
-        if job.state == JobState::Committed {
-            out.say(format_args!("An earlier run of this command has done this import."));
-            return Ok(job);
-        }
-        let known = bookmark.as_ref().map(|bookmark| bookmark.parts(&job)).unwrap_or_default();
-        if !known.is_empty() {
-            out.say(format_args!(
-                "Going on with job {}, which has {} already.",
-                job.id,
-                counted(known.len(), "part")
-            ));
-        }
-        let bar = out.bar(Unit::Bytes, format!("importing {}", job.output), schema.bytes());
-        let sent = |part: &Part, hash: &str| {
-            bookmark.iter().for_each(|bookmark| bookmark.note_part(&job, part.id, hash));
-            bar.inc(Region::from(&part.ranges).cells() * schema.dtype.size() as u64);
-        };
-        let sending = client.upload_rest(upload, &known, source.clone(), sent);
-        let ended = interrupt.or(sending).await;
-        bar.finish_and_clear();
-        match ended {
-            Ok(job) => Ok(job?),
-            Err(interrupted) => {
-                let job = interrupt.or(client.cancel(job.id)).await??;
-                // The signal may have come too late to stop the commit.
-                if committed(&job).is_err() {
-                    return Err(interrupted)
-                        .context(format!("the import, job {}, was cancelled", job.id));
-                }
-                Ok(job)
-            }
-        }
     }
 }
