@@ -7,7 +7,7 @@ from pathlib import Path
 
 import halocline
 from conftest import Cluster, started
-from support import fresh
+from support import fresh, location
 
 #: What comes before a path, for the client to read it and for the nodes to.
 READERS = ["", "file://"]
@@ -40,7 +40,7 @@ class Importer:
 @contextmanager
 def importer(folder: Path, locations: str = "") -> Iterator[Importer]:
     """Starts a cluster that may use `folder`, and any further `locations`."""
-    own = f'[[location]]\nurl = "file://{folder}"\nwrite = true\n'
+    own = location(folder, write=True)
     (folder / "locations.toml").write_text(own + locations)
     with (
         started(folder / "cluster", "--locations", folder / "locations.toml") as cluster,

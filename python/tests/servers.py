@@ -1,14 +1,13 @@
 """Nodes that are started one by one, as an operator starts them."""
 
 import json
-import socket
 import subprocess
-from contextlib import ExitStack
 from pathlib import Path
 from typing import Self
 
 import halocline
 from conftest import BRICK_BYTES, Cluster
+from support import free_addresses
 
 
 class Servers:
@@ -18,11 +17,7 @@ class Servers:
         self.root, self.tool, self.brick_bytes = root, Cluster(root), brick_bytes
         made = self.tool.run("init", "--dir", root / "keys", "--json")
         self.binary, self.token = made.args[0], json.loads(made.stdout)["token"]
-        with ExitStack() as stack:
-            spares = [
-                stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)
-            ]
-            self.addresses = [f"127.0.0.1:{spare.getsockname()[1]}" for spare in spares]
+        self.addresses = free_addresses(count)
         self.url = f"https://{self.addresses[0]}"
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
 

@@ -17,6 +17,8 @@ from pathlib import Path
 
 from minio import Minio
 
+from support import free_addresses
+
 BUCKET = "sea"
 
 
@@ -55,8 +57,7 @@ class Storage:
 @contextmanager
 def serving(binary: str, folder: Path) -> Iterator[Storage]:
     """A server that keeps its data in `folder`, and is stopped afterwards."""
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        address = f"127.0.0.1:{free.getsockname()[1]}"
+    (address,) = free_addresses(1)
     storage = Storage(address, secrets.token_hex(8), secrets.token_hex(20))
     keys = {"MINIO_ROOT_USER": storage.key_id, "MINIO_ROOT_PASSWORD": storage.secret}
     # It must call nobody, and listen nowhere else.

@@ -13,7 +13,7 @@ from typing import Any
 import halocline
 from conftest import Cluster, started
 from stored_cluster import ARCHIVES, pack_folder
-from support import sea
+from support import location, sea
 
 #: The last day is left for later releases to append.
 SEA = sea(times=40, lats=6, lons=8)
@@ -33,7 +33,7 @@ PLANS: dict[str, Callable[[Any], Any]] = {
 def site(lab: Path, folder: Path) -> AbstractContextManager[Cluster]:
     """A new cluster, which may read and write in a folder."""
     locations = lab.with_suffix(".toml")
-    locations.write_text(f'[[location]]\nurl = "file://{folder}"\nwrite = true\n')
+    locations.write_text(location(folder, write=True))
     return started(lab, "--locations", locations, "--brick-bytes", "4KiB")
 
 

@@ -2,8 +2,10 @@
 
 import os
 import signal
+import socket
 import time
 from collections.abc import Callable
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 from uuid import uuid4
@@ -21,6 +23,18 @@ N = np.nan
 def fresh() -> str:
     """A name that no other test uses."""
     return f"a{uuid4().hex[:12]}"
+
+
+def free_addresses(count: int) -> list[str]:
+    """Different addresses on loopback, at which nothing listens now."""
+    with ExitStack() as stack:
+        spares = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
+        return [f"127.0.0.1:{spare.getsockname()[1]}" for spare in spares]
+
+
+def location(folder: Path, write: bool = False) -> str:
+    """The entry in a file of `--locations` that lets nodes use a folder."""
+    return f'[[location]]\nurl = "file://{folder}"\n' + ("write = true\n" if write else "")
 
 
 def run(plan: halocline.Plan) -> halocline.Array:

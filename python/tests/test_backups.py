@@ -15,7 +15,7 @@ import zarr
 
 import halocline
 from conftest import Cluster, started
-from support import fresh, sea
+from support import fresh, location, sea
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
 
@@ -34,7 +34,7 @@ def shared(tmp_path_factory: pytest.TempPathFactory) -> Path:
 @pytest.fixture(scope="module")
 def site(shared: Path) -> Iterator[Cluster]:
     """A cluster whose nodes may use the shared folder. It has one array for each kind of chunk."""
-    (shared / "locations.toml").write_text(f'[[location]]\nurl = "file://{shared}"\nwrite = true')
+    (shared / "locations.toml").write_text(location(shared, write=True))
     with started(shared / "cluster", "--locations", shared / "locations.toml") as cluster:
         with halocline.connect(cluster.dir) as client:
             for name, chunks in CHUNKS.items():

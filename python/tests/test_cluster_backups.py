@@ -19,7 +19,7 @@ import halocline
 from conftest import started
 from importing import Importer as Site
 from storage import BUCKET, Gate, gated, serving
-from support import assert_same, sea
+from support import assert_same, location, sea
 
 STORED = Path(__file__).parent / "stored" / "backups"
 
@@ -27,8 +27,8 @@ STORED = Path(__file__).parent / "stored" / "backups"
 @contextmanager
 def site_at(folder: Path, name: str, bucket: str = "", nodes: int = 5) -> Iterator[Site]:
     """A cluster that may write in `folder`, apart from `kept` there."""
-    own = f'[[location]]\nurl = "file://{folder}"\nwrite = true\n'
-    kept = f'[[location]]\nurl = "file://{folder}/kept"\n'
+    own = location(folder, write=True)
+    kept = location(folder / "kept")
     (folder / "kept").mkdir(exist_ok=True)
     (locations := folder / f"{name}.toml").write_text(own + kept + bucket)
     flags = ("--locations", locations, "--brick-bytes", 1 << 17, "--copies", min(nodes, 3))

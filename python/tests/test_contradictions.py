@@ -12,7 +12,7 @@ import xarray as xr
 
 import halocline
 from conftest import Cluster, started
-from support import fresh
+from support import fresh, location
 
 Change = Callable[[xr.DataArray], xr.DataArray]
 WAYS = [
@@ -101,7 +101,7 @@ class Site:
 @pytest.fixture(scope="module")
 def site(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Site]:
     folder, home = tmp_path_factory.mktemp("files"), tmp_path_factory.mktemp("site")
-    (home / "locations.toml").write_text(f'[[location]]\nurl = "file://{folder}"\n')
+    (home / "locations.toml").write_text(location(folder))
     with started(home / "cluster", "--locations", home / "locations.toml") as cluster:
         yield Site(cluster, halocline.connect(cluster.dir), folder)
 

@@ -12,7 +12,7 @@ import xarray as xr
 import halocline
 from conftest import Cluster, started
 from halocline import Conflict, Invalid
-from support import fresh, sea
+from support import fresh, location, sea
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*(consolidated|Consolidated)")
 
@@ -54,7 +54,7 @@ def folder(tmp_path_factory: pytest.TempPathFactory) -> Path:
 
 @pytest.fixture(scope="module")
 def site(tmp_path_factory: pytest.TempPathFactory, folder: Path) -> Iterator[Cluster]:
-    (folder / "locations.toml").write_text(f'[[location]]\nurl = "file://{folder}"\n')
+    (folder / "locations.toml").write_text(location(folder))
     with started(tmp_path_factory.mktemp("site"), "--locations", folder / "locations.toml") as it:
         yield it
 

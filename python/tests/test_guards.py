@@ -22,7 +22,7 @@ from numpy.typing import NDArray
 
 import halocline
 from conftest import Cluster, started
-from support import fresh
+from support import fresh, location
 
 
 def series(count: int, dtype: str = "float32", start: str = "2000") -> xr.DataArray:
@@ -77,7 +77,7 @@ def test_a_source_inlined_in_a_dask_graph_is_read_by_one_thread(client: haloclin
 
 def test_two_waiters_on_an_append_that_lost_a_race_append_it_once(tmp_path: Path) -> None:
     (files := tmp_path / "files").mkdir()
-    (tmp_path / "places.toml").write_text(f'[[location]]\nurl = "file://{files}"\n')
+    (tmp_path / "places.toml").write_text(location(files))
     cells = xr.DataArray(np.ones((1, 300, 300)), dims=["step", "y", "x"], name="v")
     cells.to_netcdf(files / "a.nc")
     with (

@@ -2,7 +2,6 @@
 
 import json
 import shutil
-import socket
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -12,7 +11,7 @@ import pytest
 
 import halocline
 from conftest import Cluster
-from support import wait
+from support import free_addresses, wait
 from test_impostors import impostor
 
 
@@ -24,8 +23,7 @@ class Machine:
         self.data, self.keys, self.log = folder / "data", folder / "keys", folder / "log"
         made = self.run("init", "--dir", self.keys, "--json")
         self.token = json.loads(made.stdout)["token"]
-        with socket.create_server(("127.0.0.1", 0)) as spare:
-            self.address = f"127.0.0.1:{spare.getsockname()[1]}"
+        (self.address,) = free_addresses(1)
         self.process: subprocess.Popen[bytes] | None = None
 
     def run(self, *words: object) -> subprocess.CompletedProcess[str]:

@@ -18,7 +18,7 @@ import halocline
 from conftest import Cluster, started
 from halocline._labels import plain
 from halocline._upload import Source, upload
-from support import N, fresh, run
+from support import N, fresh, location, run
 
 # The libraries warn of the odd files that these tests write on purpose.
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -140,7 +140,7 @@ class Site:
 @pytest.fixture(scope="module")
 def site(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Site]:
     folder, home = tmp_path_factory.mktemp("files"), tmp_path_factory.mktemp("site")
-    (home / "locations.toml").write_text(f'[[location]]\nurl = "file://{folder}"\n')
+    (home / "locations.toml").write_text(location(folder))
     flags = ["--brick-bytes", "64KiB", "--locations", home / "locations.toml"]
     with started(home / "cluster", *flags) as cluster:
         yield Site(cluster, halocline.connect(cluster.dir), folder)

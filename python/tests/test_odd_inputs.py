@@ -15,7 +15,7 @@ from zarr.codecs import BloscCodec
 
 import halocline
 from conftest import Cluster, started
-from support import N, fresh
+from support import N, fresh, location
 
 
 def along(dim: str, labels: Any, **coords: Any) -> xr.DataArray:
@@ -43,7 +43,7 @@ def is_appended(client: halocline.Client, name: str, more: xr.DataArray) -> bool
 def sharing(tmp_path: Path) -> Iterator[Cluster]:
     """A cluster whose nodes may read the folder `shared`."""
     (shared := tmp_path / "shared").mkdir()
-    (locations := tmp_path / "locations.toml").write_text(f'[[location]]\nurl = "file://{shared}"')
+    (locations := tmp_path / "locations.toml").write_text(location(shared))
     with started(tmp_path / "cluster", "--locations", locations) as running:
         yield running
 

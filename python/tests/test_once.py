@@ -20,7 +20,7 @@ import halocline
 from conftest import Cluster, started
 from halocline._session import route
 from relay import Relay
-from support import fresh, pause
+from support import fresh, location, pause
 
 
 def relayed(cluster: Cluster, loses: Callable[[], object], timeout: float = 30) -> halocline.Client:
@@ -115,7 +115,7 @@ def test_the_same_import_after_a_crash_appends_once(
 ) -> None:
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
     (files := tmp_path / "files").mkdir()
-    (tmp_path / "places.toml").write_text(f'[[location]]\nurl = "file://{files}"\n')
+    (tmp_path / "places.toml").write_text(location(files))
     xr.DataArray(np.ones((1, 2)), dims=["time", "x"], name="log").to_netcdf(files / "new.nc")
     command = ["import", f"{'file://' * by_nodes}{files}/new.nc", "log", "--append-dim", "time"]
     with started(tmp_path / "cluster", "--locations", tmp_path / "places.toml") as cluster:
@@ -147,7 +147,7 @@ def test_the_same_import_after_a_crash_appends_once(
 
 def test_imported_regions_that_race_are_all_written(tmp_path: Path) -> None:
     (files := tmp_path / "files").mkdir()
-    (tmp_path / "places.toml").write_text(f'[[location]]\nurl = "file://{files}"\n')
+    (tmp_path / "places.toml").write_text(location(files))
     sst = xr.DataArray(np.zeros((4, 200, 200)), {"time": range(4)}, ["time", "y", "x"], "sst")
     for day in range(4):
         (sst[day : day + 1] + 1).to_netcdf(files / f"{day}.nc")
@@ -165,7 +165,7 @@ def test_imported_regions_that_race_are_all_written(tmp_path: Path) -> None:
 
 def test_all_who_wait_for_a_lost_append_meet_in_one_new_job(tmp_path: Path) -> None:
     (files := tmp_path / "files").mkdir()
-    (tmp_path / "places.toml").write_text(f'[[location]]\nurl = "file://{files}"\n')
+    (tmp_path / "places.toml").write_text(location(files))
     step = xr.DataArray(np.ones((1, 600, 600)), dims=["time", "y", "x"], name="log")
     step.to_netcdf(files / "new.nc")
     with started(tmp_path / "cluster", "--locations", tmp_path / "places.toml") as cluster:

@@ -12,7 +12,7 @@ import xarray as xr
 
 import halocline
 from conftest import Cluster, started
-from support import fresh, sea
+from support import fresh, location, sea
 from test_http import Http
 
 ARCHIVE, TONIGHT = sea(times=11)[:10], sea(times=11)[10:]
@@ -25,7 +25,7 @@ Write = Callable[[str, xr.DataArray, bool], object]
 def site(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     """A cluster whose nodes may read the folder above its own."""
     folder = tmp_path_factory.mktemp("overwrites")
-    (folder / "locations.toml").write_text(f'[[location]]\nurl = "file://{folder}"')
+    (folder / "locations.toml").write_text(location(folder))
     with started(folder / "cluster", "--locations", folder / "locations.toml") as cluster:
         yield cluster
 

@@ -11,7 +11,7 @@ import xarray as xr
 
 import halocline
 from conftest import Cluster, started
-from support import assert_same_bytes, fresh, sea
+from support import assert_same_bytes, fresh, location, sea
 
 
 @pytest.fixture(scope="module")
@@ -23,7 +23,7 @@ def folder(tmp_path_factory: pytest.TempPathFactory) -> Path:
 def cluster(folder: Path) -> Iterator[Cluster]:
     """Its bricks have the usual size, so that their padding hardly counts."""
     (folder / "in").mkdir()
-    (folder / "locations.toml").write_text(f'[[location]]\nurl = "file://{folder}/in"\n')
+    (folder / "locations.toml").write_text(location(folder / "in"))
     with started(folder / "cluster", "--locations", folder / "locations.toml") as running:
         yield running
 

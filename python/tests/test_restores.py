@@ -17,7 +17,7 @@ import halocline
 from careless_bucket import Careless, careless
 from importing import Importer, importer
 from storage import BUCKET
-from support import fresh, sea
+from support import fresh, location, sea
 from test_http import Http
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
@@ -237,7 +237,7 @@ def test_two_exports_that_both_find_a_place_empty_do_not_both_write(
 def test_an_export_does_not_follow_a_link_into_a_read_only_location(tmp_path: Path) -> None:
     (tmp_path / "archive/2026").mkdir(parents=True)
     (tmp_path / "latest").symlink_to("archive/2026")
-    with importer(tmp_path, f'[[location]]\nurl = "file://{tmp_path}/archive"') as own:
+    with importer(tmp_path, location(tmp_path / "archive")) as own:
         own.client.put("sst", DATA)
         done = own.cluster.run("export", "sst", f"file://{tmp_path}/latest/a.zarr", check=False)
     assert "may only read" in done.stderr

@@ -3,7 +3,6 @@
 import json
 import os
 import shutil
-import socket
 import subprocess
 import time
 from collections.abc import Iterator, Sequence
@@ -14,6 +13,7 @@ import pytest
 
 import halocline
 from conftest import Cluster
+from support import free_addresses
 
 
 class Site:
@@ -23,10 +23,7 @@ class Site:
         self.folder, self.keys = folder, folder / "keys"
         made = Cluster(folder).run("init", "--dir", self.keys, "--json")
         self.binary, self.token = made.args[0], json.loads(made.stdout)["token"]
-        spares = [socket.create_server(("127.0.0.1", 0)) for _ in range(6)]
-        self.addresses = [f"127.0.0.1:{spare.getsockname()[1]}" for spare in spares]
-        for spare in spares:
-            spare.close()
+        self.addresses = free_addresses(6)
         self.nodes: dict[int, subprocess.Popen[bytes]] = {}
 
     def data(self, node: int) -> Path:

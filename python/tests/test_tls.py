@@ -1,7 +1,6 @@
 """TLS for each kind of client, and processes that lack the cluster's keys."""
 
 import os
-import socket
 import ssl
 import subprocess
 import sys
@@ -13,7 +12,7 @@ import xarray as xr
 
 import halocline
 from conftest import Cluster, started
-from support import fresh
+from support import free_addresses, fresh
 
 STOCK_XARRAY = "import sys, xarray; print(xarray.open_zarr(sys.argv[1])[sys.argv[2]].values)"
 
@@ -73,8 +72,7 @@ def test_the_operators_certificate_is_for_other_programs(
 
 
 def test_a_node_without_the_clusters_keys_cannot_join(cluster: Cluster, tmp_path: Path) -> None:
-    with socket.create_server(("127.0.0.1", 0)) as spare:
-        address = f"127.0.0.1:{spare.getsockname()[1]}"
+    (address,) = free_addresses(1)
     seed, keys = cluster.file["url"].removeprefix("http://"), tmp_path / "keys"
     node = ["node", "--dir", tmp_path / "node", "--secrets", keys, "--listen", address]
     node += ["--join", seed]
