@@ -35,6 +35,7 @@ mod queue;
 mod record;
 mod rims;
 mod rivals;
+mod sealing;
 mod shards;
 mod stretch;
 mod survey;

@@ -11,7 +11,8 @@ use crate::{
     is_shortage,
     record::v1,
     rims::RIM_PREFIX,
-    shards::{DRAFT_PREFIX, MANIFEST_PREFIX, UNCACHED, folder, path},
+    sealing::MANIFEST_PREFIX,
+    shards::{DRAFT_PREFIX, UNCACHED, folder, path},
 };
 
 /// A file of the store that is not known to be damaged, under the newest of its names.
