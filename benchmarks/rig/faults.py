@@ -13,6 +13,8 @@ from .cluster import Node
 
 #: A node needs little CPU here, so it takes many of these to hold one up.
 BUSY_LOOPS = 16
+#: Bytes a second, each way.
+SLOW_LINK = 1_000_000
 
 
 def _slow_disk(factor: int, nodes: list[Node]) -> None:
@@ -25,6 +27,10 @@ def _slow_cores(nodes: list[Node]) -> None:
     subprocess.run(["taskset", "-apc", core, str(pid)], check=True, stdout=subprocess.DEVNULL)
     loops = f"while kill -0 {pid} 2>/dev/null; do :; done & " * BUSY_LOOPS
     subprocess.run(["taskset", "-c", core, "sh", "-c", loops], check=True)
+
+
+def _slow_link(nodes: list[Node]) -> None:
+    random.choice(nodes).link.limit(SLOW_LINK)
 
 
 def _stall_disk(nodes: list[Node]) -> None:
@@ -42,6 +48,7 @@ FAULTS: dict[str, Callable[[list[Node]], None]] = {
     "slow-disk": partial(_slow_disk, 10),
     "quarter-disk": partial(_slow_disk, 4),
     "slow-cores": _slow_cores,
+    "slow-link": _slow_link,
     "stall-disk": _stall_disk,
     "kill-two": _kill_two,
 }

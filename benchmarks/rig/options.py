@@ -41,6 +41,7 @@ class Options:
     warm: bool
     fault: str | None
     fault_after: float
+    second_job: bool
     parts: int
     node_flags: list[str]
     job_flags: list[str]
@@ -89,6 +90,7 @@ def parse() -> Options:
     add("--warm", action="store_true", help="fill the page cache beforehand, and evict nothing")
     add("--fault", choices=FAULTS, help="what goes wrong in each run")
     add("--fault-after", type=float, default=0, metavar="SECONDS", help="when it does")
+    add("--second-job", action="store_true", help="let an untimed job meet the fault first")
     add("--parts", type=int, default=8, help="check one part in so many of a main job's output")
     add("--node-flags", type=shlex.split, default="--threads 2", help="for `halocline node`")
     add("--job-flags", type=shlex.split, default="", help="for `halocline run`")
@@ -103,4 +105,6 @@ def parse() -> Options:
         parser.error("the slow disks have no cache, so --warm needs --setting bare")
     if options.fault in ("slow-disk", "quarter-disk") and options.setting == BARE:
         parser.error("a bare disk has no rate to lower, so this fault needs another --setting")
+    if options.warm and options.second_job:
+        parser.error("--second-job is timed cold, so it cannot go with --warm")
     return options

@@ -74,6 +74,10 @@ def _time_job(cluster: Cluster, source: Json, job: Job, options: Options) -> tup
         cluster.call("POST", f"arrays/{source['name']}/evict")
     before = usage.so_far(cluster)
     with _conditions(cluster, options):
+        if options.second_job:
+            SHORT_FILL.run(cluster, source, "first", options.job_flags)
+            cluster.call("POST", f"arrays/{source['name']}/evict")
+            before = usage.so_far(cluster)
         start = time.monotonic()
         done = job.run(cluster, source, "output", options.job_flags)
         seconds = time.monotonic() - start
