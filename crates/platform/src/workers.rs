@@ -32,6 +32,9 @@ pub trait Workers: Send + Sync + 'static {
     fn reads(&self) -> usize;
     /// Opens a priority window, during which large work on the same disk pauses.
     fn open_window(&self) -> PriorityWindow;
+    /// For this long, large work at a slow disk stays ready to give way after each window. Otherwise a
+    /// window is taken to be a lone write of the catalog.
+    fn expect_small_jobs(&self, _time: Duration) {}
     /// Zero while a priority window is open, and otherwise the time since this node last opened one.
     fn since_window(&self) -> Duration;
     /// How long large work's recent disk tasks took.
@@ -52,7 +55,10 @@ impl dyn Workers {
 
     /// Opens a priority window if the work is a small job's.
     pub fn window_for(&self, priority: Priority) -> Option<PriorityWindow> {
-        priority.is_small().then(|| self.open_window())
+        priority.is_small().then(|| {
+            self.expect_small_jobs(crate::priority::WARY);
+            self.open_window()
+        })
     }
 
     /// Waits out any priority window, up to a limit. A small job's work does not wait.

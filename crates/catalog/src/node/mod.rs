@@ -237,6 +237,7 @@ impl LocalNode {
             let HeartbeatReply { established, pause, .. } = reply;
             if reply.has_quick_jobs {
                 self.link.platform.network.keep_queues_short(timeouts::QUICK_JOBS_EXPECTED);
+                self.link.platform.workers.expect_small_jobs(timeouts::QUICK_JOBS_EXPECTED);
             }
             let directives = reply.directives.clone();
             self.take_reply(reply);

@@ -41,6 +41,8 @@ pub(super) struct Windows {
     usual: Mutex<Duration>,
     /// When this node last opened a window, or had a medium job at the disk.
     opened: Mutex<Option<Instant>>,
+    /// Until when small or medium jobs are expected.
+    expected_until: Mutex<Option<Instant>>,
     /// The medium jobs' disk tasks that have not ended.
     medium_tasks: AtomicUsize,
 }
@@ -53,8 +55,15 @@ impl Windows {
             File::open(parent).and_then(|it| it.metadata()).is_ok_and(|it| it.dev() == device)
         };
         let folder = root.parent().filter(is_shared).unwrap_or(root).to_owned();
-        let (usual, opened, medium_tasks) = Default::default();
-        Ok(Self { handle: File::open(&folder)?, folder, usual, opened, medium_tasks })
+        let (usual, opened, expected_until, medium_tasks) = Default::default();
+        Ok(Self {
+            handle: File::open(&folder)?,
+            folder,
+            usual,
+            opened,
+            expected_until,
+            medium_tasks,
+        })
     }
 
     /// Opens a window, which lasts until the file is closed. A failure costs only speed.
@@ -87,9 +96,22 @@ impl Windows {
         *self.usual.lock()
     }
 
+    /// See [`Workers::expect_small_jobs`](crate::Workers::expect_small_jobs).
+    pub fn expect_more(&self, time: Duration) {
+        let mut until = self.expected_until.lock();
+        *until = Some(Instant::now() + time).max(*until);
+    }
+
+    /// Whether another window is likely to open soon.
+    fn is_wary(&self) -> bool {
+        let since = self.since_last();
+        since.is_zero() || since < WARY && Some(Instant::now()) < *self.expected_until.lock()
+    }
+
     /// Counts a medium job's disk task as waiting, until it has been [run](Self::run_disk_task).
     pub fn expect_medium_task(&self) {
         *self.opened.lock() = Some(Instant::now());
+        self.expect_more(WARY);
         self.medium_tasks.fetch_add(1, Relaxed);
     }
 
@@ -102,7 +124,7 @@ impl Windows {
             pauses(Before::DiskTask, limit / DISK_PAUSE_FACTOR, is_wanted).for_each(thread::sleep);
         };
         let patience = usual * DISK_PAUSE_FACTOR;
-        let time = if usual > QUICK_DISK_TASK && self.since_last() < WARY {
+        let time = if usual > QUICK_DISK_TASK && self.is_wary() {
             TASKS_AT_ONCE * lanes.run(patience.min(LONGEST_WINDOW), give_way, work)
         } else {
             give_way(patience);
@@ -147,6 +169,17 @@ mod tests {
         assert!(!stranger.is_open());
         thread::sleep(LONGEST_WINDOW + Duration::from_millis(1));
         assert!(!b.is_open());
+    }
+
+    #[test]
+    fn a_window_leaves_a_node_wary_only_while_small_jobs_are_expected() {
+        let dir = tempfile::tempdir().unwrap();
+        let windows = node(dir.path(), "a");
+        drop(windows.open().unwrap());
+        assert!(!windows.is_wary());
+        windows.expect_more(1000 * WARY);
+        // A busy machine may let the wariness pass before it is seen.
+        assert!((0..100).any(|_| windows.open().map(drop).is_ok() && windows.is_wary()));
     }
 
     #[test]

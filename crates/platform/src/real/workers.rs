@@ -153,6 +153,10 @@ impl Workers for Threads {
         Box::new(self.windows().open().ok())
     }
 
+    fn expect_small_jobs(&self, time: Duration) {
+        self.windows().expect_more(time);
+    }
+
     fn since_window(&self) -> Duration {
         self.windows().since_last()
     }
