@@ -8,7 +8,7 @@ mod scrutiny;
 mod shutdown;
 mod space;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
@@ -136,6 +136,12 @@ impl Catalog {
         let racks = Racks::for_replicas(willing.clone().enumerate(), self.copies() as usize);
         let (nodes, paces) = willing.map(|it| (it.peer.clone(), pace(&it.peer))).unzip();
         Ok(Sites { nodes, paces, racks, last_try })
+    }
+
+    /// Each member's [pace](crate::NodeStatus::pace).
+    pub async fn paces(&self) -> Result<BTreeMap<NodeId, u16>> {
+        let since = self.view().members.stamp();
+        Ok(self.read(read::Sites { since, placement_key: None }).await?.paces)
     }
 
     /// The catalog's clock, which counts how long the catalog has had a leader. Unlike the date, it

@@ -10,6 +10,7 @@
 mod account;
 mod disk;
 mod disks;
+mod inflow;
 mod meter;
 mod named;
 mod network;
@@ -26,6 +27,7 @@ pub use account::Account;
 pub use disk::{Access, DIRECT_ALIGN, Disk, DiskState, File, Space, Stat};
 pub use disks::{CATALOG_FOLDER, DRAFT_PREFIX, SHARDS_FOLDER};
 use halocline_core::{JobId, Result};
+pub use inflow::{Inflow, InflowMeter};
 pub use meter::{DiskLoad, DiskMeter};
 pub use network::{CARRIER_QUIET, Channel, Handler, MESSAGE_BYTES, Network, longest_transfer};
 pub use priority::{Before, Priority, PriorityWindow, Share, Throttle};

@@ -1,11 +1,13 @@
 //! Calls between nodes.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use halocline_core::Result;
 use tokio::time::{Instant, sleep_until};
+
+use crate::Inflow;
 
 /// The most bytes that a request or a reply may hold.
 pub const MESSAGE_BYTES: usize = 96 << 20;
@@ -60,6 +62,9 @@ pub trait Network: Send + Sync + 'static {
     fn last_heard(&self, _addr: &str) -> Option<Instant> {
         None
     }
+
+    /// How bulk replies have lately come, by their sender's address.
+    fn inflows(&self) -> BTreeMap<String, Inflow>;
 
     /// For this long, keeps bulk replies from queueing on the link, even if they then come a little slower.
     fn keep_queues_short(&self, _time: Duration) {}

@@ -12,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use halocline_core::{Result, ensure, error};
-use halocline_platform::{Channel, MESSAGE_BYTES};
+use halocline_platform::{Channel, InflowMeter, MESSAGE_BYTES};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, oneshot},
@@ -52,12 +52,13 @@ pub(crate) struct Pool {
     /// The addresses whose refusal has been logged.
     warned: Mutex<HashSet<String>>,
     pub intake: Intake,
+    pub inflows: InflowMeter,
 }
 
 impl Pool {
     pub fn new(tls: Tls) -> Arc<Self> {
-        let (connections, warned) = Default::default();
-        Arc::new(Self { tls, connections, warned, intake: Intake::new() })
+        let (connections, warned, inflows) = Default::default();
+        Arc::new(Self { tls, connections, warned, intake: Intake::new(), inflows })
     }
 
     pub async fn call(
@@ -138,7 +139,11 @@ struct Connection {
 
 impl Connection {
     /// Connects, and carries calls until the connection ends. Gives the reason that it ended.
-    async fn run(&self, route: &Route, Pool { tls, intake, .. }: &Pool) -> io::Result<io::Error> {
+    async fn run(
+        &self,
+        route: &Route,
+        Pool { tls, intake, inflows, .. }: &Pool,
+    ) -> io::Result<io::Error> {
         let (socket, round_trip) = socket::dial(&route.addr).await?;
         let port = socket.peer_addr()?;
         socket.set_nodelay(true)?;
@@ -148,9 +153,13 @@ impl Connection {
         }
         let mut window = socket::Window::of(&socket);
         let mut inlet = (route.lane == Lane::Bulk).then(|| intake.inlet());
+        let mut awaited_since = None;
         let meter = |bytes, is_arriving| {
             if let Some(inlet) = &mut inlet {
                 window.limit(inlet.note(bytes, is_arriving));
+                let now = Instant::now();
+                inflows.note(&route.addr, bytes, awaited_since.unwrap_or(now));
+                awaited_since = is_arriving.then_some(now);
             }
         };
         let stream = timeout(HANDSHAKE, tls.connect(socket)).await??;

@@ -21,6 +21,7 @@ mod socket;
 mod tls;
 
 use std::{
+    collections::BTreeMap,
     sync::{Arc, OnceLock, Weak},
     time::Duration,
 };
@@ -28,7 +29,7 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use halocline_core::{Result, error};
-use halocline_platform::{Channel, Handler, Network};
+use halocline_platform::{Channel, Handler, Inflow, Network};
 use tokio::{net::TcpListener, time::Instant};
 
 use caller::Pool;
@@ -87,6 +88,10 @@ impl Network for Transport {
             Ok(handler.handle(channel, request).await)
         }
         .boxed()
+    }
+
+    fn inflows(&self) -> BTreeMap<String, Inflow> {
+        self.pool.inflows.inflows()
     }
 
     fn keep_queues_short(&self, time: Duration) {

@@ -1,6 +1,9 @@
 //! Running one job's stages in turn, and committing the last.
 
-use std::{collections::BTreeMap, ops::ControlFlow};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::ControlFlow,
+};
 
 use halocline_catalog::{
     Catalog, Dispute, FinishedShard, Job, JobState, Located, Outcome, Precedent, Setback, Stats,
@@ -24,6 +27,7 @@ use super::{
     stage::{StageDriver, StageOutcome},
     stripes,
     tally::{Finished, Halt, Patience, Prospect, Stuck},
+    trials,
     turns::Turn,
 };
 use crate::{
@@ -77,6 +81,8 @@ pub struct JobDriver {
     failure: Option<Error>,
     /// The stripes that were planned for the output. None until its stage has first been tried.
     stripes: Option<Vec<Stripe>>,
+    /// Whether any node was put on [trial](trials) beside them.
+    has_trials: bool,
     /// The output's protection, which is chosen when its stage is first tried.
     choice: Option<Choice>,
     /// Where earlier work is. The job adds its own, for any later job to find.
@@ -100,6 +106,7 @@ impl JobDriver {
             started_over_from: 0,
             failure: None,
             stripes: None,
+            has_trials: false,
             choice: None,
             precedent: Precedent::default(),
         }
@@ -208,7 +215,28 @@ impl JobDriver {
         self.job.precedent.is_some() && (self.job.scrutiny.attempt, &self.failure) == (0, &None)
     }
 
+    /// Has the job's second coordinator go on with the stripes that the workers are making. A job that
+    /// needs a third is in such trouble that they would only dissolve.
+    async fn resume_stripes(&mut self, run: RunId, setup: &mut StageSetup) {
+        let is_same_run = (self.job.fence, run.attempt, run.variant) == (2, 0, 0);
+        if !is_same_run || !self.job.submission.may_be_striped() {
+            return;
+        }
+        let own = insist(|| self.catalog().precedent(self.job.id)).await.unwrap_or_default();
+        let precedents = [&own, &self.precedent];
+        if let Some(plans) =
+            stripes::resumed(&self.local, &setup.spec, &self.arrays, run.stage.index, precedents)
+        {
+            (setup.spec.stripes, self.stripes) = (plans, Some(own.stripes));
+            precedent::enlist_holders(&self.local, setup, &self.arrays);
+            self.choice = Some(Choice::Parity("the job's first coordinator chose it".into()));
+        }
+    }
+
     async fn drive(&mut self, run: RunId, mut setup: StageSetup) -> StageOutcome {
+        if run.stage.index == self.last_stage() && self.choice.is_none() {
+            self.resume_stripes(run, &mut setup).await;
+        }
         if run.stage.index == self.last_stage() && self.choice.is_none() {
             let Self { local, job, precedent, arrays, .. } = &*self;
             let choice = Choice::of(local, &job.submission, precedent, &setup.spec, arrays).await;
@@ -219,15 +247,19 @@ impl JobDriver {
         let earlier = Earlier::of(&local, &precedent, stage, &setup.spec);
         earlier.iter().for_each(|it| it.recall_voters(&mut setup, &self.arrays));
         let is_last = run.stage.index == self.last_stage();
+        let mut sick = BTreeSet::new();
         if is_last && self.wants_stripes() {
+            sick = trials::sick_among(&local, &stripes::fit_workers(&local, &setup.spec)).await;
+            self.has_trials = !sick.is_empty();
             setup.spec.stripes =
-                stripes::of_stage(&self.local, &setup, &self.arrays, earlier.as_ref());
+                stripes::of_stage(&self.local, &setup, &self.arrays, earlier.as_ref(), &sick);
             self.stripes = Some(setup.spec.stripes.iter().map(|it| it.stripe.clone()).collect());
             precedent::enlist_holders(&self.local, &mut setup, &self.arrays);
             // A job that is cancelled has no chance to say so later.
             precedent::note_stripes(&mut self.precedent, run.stage.index, &setup.spec);
             tokio::spawn(self.set_precedent(self.precedent.clone()));
         } else if is_last
+            && setup.spec.stripes.is_empty()
             && self.wants_remnants()
             && let (Some(earlier), Some(choice)) = (&earlier, &self.choice)
         {
@@ -236,13 +268,14 @@ impl JobDriver {
             precedent::enlist_holders(&self.local, &mut setup, &self.arrays);
         }
         let (copies, uploaded) = (self.catalog().copies(), self.initial.uploaded.as_ref());
-        let plans = shards::plan(&setup, &self.arrays, copies, uploaded, earlier.as_ref());
+        let mut plans = shards::plan(&setup, &self.arrays, copies, uploaded, earlier.as_ref());
+        trials::arrange(&mut plans, &sick);
         let for_retries =
             if self.failure.is_some() { timeouts::SALVAGE_STUCK } else { timeouts::STAGE_STUCK };
         // The work may only be long, so this doubles with each attempt that has been spent.
         let for_silence = timeouts::STAGE_STUCK * 2u32.saturating_pow(self.budget.spent());
         let Self { local, job, roll, budget, observers, costs, .. } = self;
-        let driver = StageDriver { local, job, budget, observers, costs };
+        let driver = StageDriver { local, job, budget, observers, costs, sick: &sick };
         driver.run(run, setup, plans, roll, Patience { for_retries, for_silence }).await
     }
 
@@ -448,7 +481,7 @@ impl JobDriver {
     /// Tells the workers and the clients that the job has ended. A worker that is not told drops the
     /// job when its lease ends, which is soon enough after a quick commit.
     pub fn announce_end(self, job: Box<Job>) {
-        let has_leftovers = self.costs.account.count(Counter::Substitutes) > 0;
+        let has_leftovers = self.has_trials || self.costs.account.count(Counter::Substitutes) > 0;
         let is_heavy = self.turn.is_some_and(|turn| turn.is_heavy);
         let was_quick = self.costs.located.elapsed() < timeouts::JOB_POLL && !is_heavy;
         if !was_quick || has_leftovers || !matches!(job.state, JobState::Committed(_)) {

@@ -36,6 +36,7 @@ mod stripes;
 mod submit;
 mod tally;
 mod timing;
+mod trials;
 mod turns;
 mod watch;
 

@@ -54,6 +54,8 @@ pub struct StageDriver<'a> {
     pub budget: &'a mut Budget,
     pub observers: &'a mut Observers,
     pub costs: &'a mut Costs,
+    /// The nodes that are on [trial](super::trials).
+    pub sick: &'a BTreeSet<NodeId>,
 }
 
 /// A stage that is running.
@@ -148,6 +150,7 @@ impl Polling<'_> {
         for peer in nodes {
             self.tally.meet(peer, local.peers.is_silent(peer, self.max_silence));
         }
+        self.driver.sick.iter().for_each(|&node| self.tally.speeds.put_on_trial(node));
         for group in FanOut::new(local.clone()).groups(nodes, self.max_silence) {
             self.assign(group, Duration::ZERO);
         }

@@ -5,7 +5,7 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use halocline_catalog::Racks;
+use halocline_catalog::{Precedent, Racks};
 use halocline_core::{NodeId, Stripe};
 
 use super::{
@@ -75,20 +75,28 @@ impl Draft {
     }
 }
 
-/// The stripes of a stage that is about to start, on those of its workers that can take data.
+/// Those of a stage's workers that can take data.
+pub fn fit_workers(local: &LocalNode, spec: &Spec) -> Vec<NodeId> {
+    let workers = BTreeSet::from_iter(spec.placement.nodes().iter().map(|peer| peer.id));
+    fit_nodes(local, spec).into_iter().filter(|node| workers.contains(node)).collect()
+}
+
+/// The stripes of a stage that is about to start. The new ones are on those of its [`fit_workers`]
+/// that are not `sick`.
 pub fn of_stage(
     local: &LocalNode,
     StageSetup { spec, heirs, .. }: &StageSetup,
     arrays: &Arrays,
     earlier: Option<&Earlier>,
+    sick: &BTreeSet<NodeId>,
 ) -> Vec<StripePlan> {
     let (members, copies) = (local.catalog.members(), local.catalog.copies());
-    let (fit, workers) = (fit_nodes(local, spec), spec.placement.nodes());
-    let workers = BTreeSet::from_iter(workers.iter().map(|peer| peer.id));
-    let nodes = Vec::from_iter(fit.iter().copied().filter(|node| workers.contains(node)));
+    let (fit, mut nodes) = (fit_nodes(local, spec), fit_workers(local, spec));
+    nodes.retain(|node| !sick.contains(node));
     let candidate = |index| {
         let replicas = spec.placement.replica_set(index, copies);
         let mut nodes = Vec::from_iter(replicas.members().iter().map(|it| it.id));
+        nodes.retain(|node| !sick.contains(node));
         // Two voters of a striped source only borrow it, and would have nothing to relay.
         let most = nodes.iter().map(|&node| arrays.bytes_on(spec, index, node)).max();
         nodes.retain(|&node| Some(arrays.bytes_on(spec, index, node)) == most);
@@ -121,6 +129,30 @@ pub fn remnants(
     choice: &Choice,
 ) -> Vec<StripePlan> {
     describe(local, spec, arrays, earlier.remnants(spec, &fit_nodes(local, spec), choice))
+}
+
+/// The stripes that a job's first coordinator planned for a stage, as the job's `own` precedent has them.
+pub fn resumed(
+    local: &LocalNode,
+    spec: &Spec,
+    arrays: &Arrays,
+    stage: u32,
+    [own, earlier]: [&Precedent; 2],
+) -> Option<Vec<StripePlan>> {
+    let node = |shard| <[NodeId; 1]>::try_from(own.nodes_of(stage, shard)).ok().map(|[it]| it);
+    let place = |stripe: &Stripe| {
+        let nodes = stripe.shards().map(node).collect::<Option<Vec<_>>>()?;
+        let descent = if BTreeSet::from_iter(&nodes).len() < nodes.len() {
+            Descent::Remnant
+        } else if earlier.stripes.iter().any(|it| it.members == stripe.members) {
+            Descent::Inherited
+        } else {
+            Descent::New
+        };
+        Some((stripe.clone(), nodes, descent))
+    };
+    let stripes = own.stripes.iter().map(place).collect::<Option<Vec<_>>>()?;
+    (!stripes.is_empty()).then(|| describe(local, spec, arrays, stripes))
 }
 
 /// The nodes that may have places. Groups take them in turn, so each gets its part of every rack.

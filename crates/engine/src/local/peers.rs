@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use halocline_catalog::Catalog;
 use halocline_core::{Counter, NodeId, Peer, Result, error};
-use halocline_platform::{Account, Channel, Network, Throttle};
+use halocline_platform::{Account, Channel, Inflow, Network, Throttle};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
@@ -16,7 +16,7 @@ use tokio::{
 use crate::{
     local::health::PeerHealth,
     timeouts,
-    wire::{Call, Message, Ping},
+    wire::{Call, Flow, Message, Ping},
 };
 
 /// How often a call is sent to a live peer that leaves it unanswered. One that
@@ -241,6 +241,16 @@ impl Peers {
                 }
             }
         }
+    }
+
+    /// How bulk replies have lately come from each member.
+    pub fn flows(&self) -> Vec<Flow> {
+        let (inflows, members) = (self.network.inflows(), self.catalog.members());
+        let flow = |peer: &Peer| {
+            let Inflow { rate, strain } = *inflows.get(&peer.addr)?;
+            Some(Flow { from: peer.id, rate: rate as u64, strain: (100.0 * strain) as u8 })
+        };
+        members.iter().filter_map(|member| flow(&member.peer)).collect()
     }
 
     /// Has this node avoid a peer for a while, in all its calls.

@@ -108,6 +108,9 @@ pub enum ShardTask {
     /// Not at all. It computes the shard from others' copies of the source, and keeps only parity.
     /// It gets this task for all of a stripe's members at once.
     Fold(Loan),
+    /// Not at all, since other nodes have beaten it. It drops the work that it has under way on the
+    /// shard, or on the stripe that it is folding, and keeps whatever it has finished.
+    Stop,
 }
 
 impl ShardTask {
@@ -156,6 +159,7 @@ pub enum TaskState {
     Sealed(Sealed),
     Failed { error: Error, unfinished: Vec<BrickId> },
     Folded(Folded),
+    Stopped,
 }
 
 /// All of a node's news of a run. Each sealed shard in it is a receipt.
@@ -182,6 +186,8 @@ pub struct Report {
     pub finished_after: Option<Duration>,
     pub spent: Spent,
     pub load: Load,
+    /// The bulk replies that it has lately had, in all jobs. It lists none early in a run.
+    pub flows: Vec<Flow>,
     /// Its part of the stage's [chart](crate::Chart), while that is watched.
     pub phases: Vec<(u16, Phase)>,
 }
@@ -220,11 +226,22 @@ pub struct Usage {
     pub held_up: Duration,
 }
 
+/// An [`Inflow`](halocline_platform::Inflow), and its sender.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Flow {
+    pub from: NodeId,
+    pub rate: u64,
+    /// In percent.
+    pub strain: u8,
+}
+
 /// What a coordinator can see of a stage, and a worker cannot.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Outlook {
     /// The nodes that are not to be waited for, if any other will do.
     pub slow: BTreeSet<NodeId>,
+    /// The shards whose keepers have been stopped, and will take no more from their holders.
+    pub unkept: BTreeSet<u32>,
     /// How long none of the other nodes has done any work.
     pub still_for: Duration,
 }

@@ -49,7 +49,7 @@ async fn withdraw_lost(Context { id, local, progress, .. }: &Context) -> u32 {
             let (shard, manifest) = match state {
                 TaskState::Sealed(sealed) => (index, sealed.manifest),
                 TaskState::Folded(folded) => (folded.shard, folded.parity),
-                TaskState::Working | TaskState::Failed { .. } => return None,
+                TaskState::Working | TaskState::Failed { .. } | TaskState::Stopped => return None,
             };
             let cause = store.check_sealed(stage.shard(shard), manifest).err()?;
             (!is_shortage(&cause)).then_some((index, cause))

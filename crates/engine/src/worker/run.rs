@@ -14,10 +14,12 @@ use bytes::Bytes;
 use futures::FutureExt;
 use halocline_core::{BrickId, Counters, Digest, Result, ShardId, error, panics};
 use halocline_store::Manifest;
+use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, OnceCell},
     time::timeout,
 };
+use tokio_util::sync::CancellationToken;
 
 use super::{
     context::Context,
@@ -42,6 +44,8 @@ pub struct Run {
     receipts: Receipts,
     /// The output's bricks in each shard that this node stores, listed when first needed.
     own_bricks: OnceCell<BTreeMap<u32, Vec<BrickId>>>,
+    /// By shard, what stops its latest task.
+    brakes: Mutex<BTreeMap<u32, CancellationToken>>,
     /// Notified by each assignment, which renews the run's lease.
     assigned: Notify,
     /// Whether a coordinator has sent its setup. A spare witness has only what authors have lent it.
@@ -65,6 +69,7 @@ impl Run {
             receipts: Receipts::new(),
             context,
             own_bricks: OnceCell::new(),
+            brakes: Mutex::default(),
             assigned: Notify::new(),
             is_set_up: false.into(),
         })
@@ -108,49 +113,70 @@ impl Run {
         work.await
     }
 
-    pub fn take_outlook(&self, Outlook { slow, still_for }: &Outlook) {
+    pub fn take_outlook(&self, Outlook { slow, unkept, still_for }: &Outlook) {
+        unkept.iter().filter_map(|&shard| self.feed(shard)).for_each(Feed::dismiss_keepers);
         slow.iter().for_each(|&node| self.context.local.peers.note_slow(node));
         self.context.progress.note_still_for(*still_for);
     }
 
-    /// Starts each task that is new, or must be done again.
+    /// Starts each task that is new, or must be done again, and stops those that have lost.
     pub fn assign(self: &Arc<Self>, tasks: BTreeMap<u32, (TaskNumber, ShardTask)>) {
         self.assigned.notify_one();
-        let mut stripes = BTreeMap::<_, Vec<_>>::new();
+        // The lock keeps a stop from overtaking the task that it is meant for.
+        let (mut brakes, mut stripes) = (self.brakes.lock(), BTreeMap::<_, Vec<_>>::new());
         for (shard, task) in self.context.progress.accept(tasks) {
-            if let ShardTask::Fold(loan) = task {
-                let stripe = self.context.stripes.of(shard).map(|plan| plan.stripe.number);
-                stripes.entry(stripe).or_default().push((shard, loan));
-                continue;
+            match task {
+                ShardTask::Stop => brakes.remove(&shard).iter().for_each(CancellationToken::cancel),
+                ShardTask::Fold(loan) => {
+                    let stripe = self.context.stripes.of(shard).map(|plan| plan.stripe.number);
+                    stripes.entry(stripe).or_default().push((shard, loan));
+                }
+                task => {
+                    let brake = CancellationToken::new();
+                    brakes.insert(shard, brake.clone());
+                    let work =
+                        self.clone().perform(self.context.id.stage.shard(shard), task, brake);
+                    tokio::spawn(self.context.stop.clone().run_until_cancelled_owned(work));
+                }
             }
-            let performing = self.clone().perform(self.context.id.stage.shard(shard), task);
-            tokio::spawn(self.context.stop.clone().run_until_cancelled_owned(performing));
         }
         for members in stripes.into_values() {
-            let keeping = self.clone().perform_together(members);
+            let brake = CancellationToken::new();
+            brakes.extend(members.iter().map(|&(shard, _)| (shard, brake.clone())));
+            let keeping = self.clone().perform_together(members, brake);
             tokio::spawn(self.context.stop.clone().run_until_cancelled_owned(keeping));
         }
     }
 
-    /// Folds a stripe's members. Their tasks succeed or fail as one.
-    async fn perform_together(self: Arc<Self>, members: Vec<(u32, Loan)>) {
+    /// Stops the tasks that are under way. It goes on serving other nodes.
+    pub fn stop_tasks(&self) {
+        self.brakes.lock().values().for_each(CancellationToken::cancel);
+    }
+
+    /// Folds a stripe's members. Their tasks succeed, fail or stop as one.
+    async fn perform_together(
+        self: Arc<Self>,
+        members: Vec<(u32, Loan)>,
+        brake: CancellationToken,
+    ) {
         let (progress, mut indices) = (&self.context.progress, Vec::new());
         for (index, loan) in members {
             self.maker.take_loan(index, loan);
             indices.push(index);
         }
-        match panics::contain(self.keep_stripe(&indices)).await.flatten() {
-            Ok(found) => {
+        let keeping = panics::contain(self.keep_stripe(&indices)).map(Result::flatten);
+        let state = match brake.run_until_cancelled(keeping).await {
+            Some(Ok(found)) => {
                 for (index, (vote, folded)) in indices.into_iter().zip(found) {
                     progress.note_vote(index, vote);
                     progress.end_task(index, TaskState::Folded(folded));
                 }
+                return;
             }
-            Err(error) => {
-                let failed = TaskState::Failed { error, unfinished: Vec::new() };
-                indices.into_iter().for_each(|index| progress.end_task(index, failed.clone()));
-            }
-        }
+            Some(Err(error)) => TaskState::Failed { error, unfinished: Vec::new() },
+            None => TaskState::Stopped,
+        };
+        indices.into_iter().for_each(|index| progress.end_task(index, state.clone()));
     }
 
     async fn keep_stripe(&self, members: &[u32]) -> Result<Vec<(Vote<Outline>, Folded)>> {
@@ -178,7 +204,7 @@ impl Run {
         self.feed(shard.index).and_then(|_| self.context.sources.known_manifest(shard, hash))
     }
 
-    async fn perform(self: Arc<Self>, shard: ShardId, task: ShardTask) {
+    async fn perform(self: Arc<Self>, shard: ShardId, task: ShardTask, brake: CancellationToken) {
         let Context { local, resources, progress, .. } = &*self.context;
         let _window = local.workers().window_for(resources.output_account().priority());
         let sealing = async {
@@ -188,7 +214,7 @@ impl Run {
                     self.maker.take_loan(shard.index, loan);
                     self.make_shard(shard).await
                 }
-                ShardTask::Fold(_) => unreachable!("a stripe's members are folded together"),
+                ShardTask::Fold(_) | ShardTask::Stop => unreachable!("it makes no shard"),
                 ShardTask::Gather(manifest) => {
                     collect_upload(&self.context, shard, &manifest).await
                 }
@@ -199,10 +225,11 @@ impl Run {
             local.platform.host.reached("shard.before_receipt");
             sealed
         };
-        let sealed = panics::contain(sealing).await.unwrap_or_else(|bug| Err(bug.into()));
-        let state = match sealed {
-            Ok(sealed) => TaskState::Sealed(sealed),
-            Err(Shortfall { error, unfinished }) => TaskState::Failed { error, unfinished },
+        let sealing = panics::contain(sealing).map(|it| it.unwrap_or_else(|bug| Err(bug.into())));
+        let state = match brake.run_until_cancelled(sealing).await {
+            Some(Ok(sealed)) => TaskState::Sealed(sealed),
+            Some(Err(Shortfall { error, unfinished })) => TaskState::Failed { error, unfinished },
+            None => TaskState::Stopped,
         };
         progress.end_task(shard.index, state);
     }
@@ -244,10 +271,12 @@ impl Run {
 
     /// Waits up to `hold` until there is news and nothing left to do, so that receipts travel together.
     pub async fn report(&self, seen: Option<u64>, hold: Duration) -> Report {
-        let Context { progress, resources, .. } = &*self.context;
+        let Context { local, progress, resources, .. } = &*self.context;
         progress.wait_for_news(seen, hold).await;
         self.receipts.check(&self.context).await;
-        Report { counts: resources.counts(), ..progress.report() }
+        let is_long = progress.age() > timeouts::REPORT_HOLD;
+        let flows = if is_long { local.peers.flows() } else { Vec::new() };
+        Report { counts: resources.counts(), flows, ..progress.report() }
     }
 
     /// See [`Report::phases`].

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use halocline_core::{Result, error};
+use halocline_core::{Result, StageId, error};
 use tokio::{sync::watch, time::timeout};
 
 use super::{makers::Services, run::Run};
@@ -52,8 +52,19 @@ impl Runs {
             run.take_routes_of(&setup)?;
         }
         let run = self.join(id, setup)?;
+        if !run.is_set_up() {
+            self.stop_losers_before(id);
+        }
         run.note_set_up();
         Ok(run)
+    }
+
+    /// A stage starts only once those before it are finished, so any tasks that they still have here have lost.
+    fn stop_losers_before(&self, id: RunId) {
+        let earlier = (0..id.stage.index).map(|index| StageId { index, ..id.stage });
+        earlier
+            .filter_map(|stage| self.get(RunId { stage, ..id }))
+            .for_each(|run| run.stop_tasks());
     }
 
     /// Tells a run of more shards. A run that is new here is started, and stops earlier attempts at its job.

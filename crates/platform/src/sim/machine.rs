@@ -117,7 +117,7 @@ impl Machine {
             disk: self.mount(&host, &disk_meter)?,
             host,
             disk_meter: disk_meter.clone(),
-            network: Arc::new(Endpoint { net, addr, life: life.clone() }),
+            network: Arc::new(Endpoint { net, addr, life: life.clone(), inflows: Arc::default() }),
             workers: Arc::new(SimWorkers {
                 rng,
                 delay: self.work_delay,

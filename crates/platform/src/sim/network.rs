@@ -24,7 +24,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use super::{SlowLinks, up_to};
-use crate::{Channel, Handler, MESSAGE_BYTES, Network};
+use crate::{Channel, Handler, Inflow, InflowMeter, MESSAGE_BYTES, Network};
 
 /// How long a caller may take to learn that its call was lost.
 const NOTICE: Duration = Duration::from_secs(5);
@@ -215,6 +215,7 @@ pub(super) struct Endpoint {
     pub net: Net,
     pub addr: Arc<str>,
     pub life: CancellationToken,
+    pub inflows: Arc<InflowMeter>,
 }
 
 impl Network for Endpoint {
@@ -226,13 +227,18 @@ impl Network for Endpoint {
     ) -> BoxFuture<'static, Result<Bytes>> {
         let (net, from, life) = (self.net.clone(), self.addr.clone(), self.life.clone());
         let call = Call { net, from, to: to.into(), channel, request };
+        let inflows = self.inflows.clone();
         async move {
-            match life.run_until_cancelled(call.make_over_links()).await {
+            match life.run_until_cancelled(call.make_over_links(&inflows)).await {
                 Some(reply) if !life.is_cancelled() => reply,
                 _ => pending().await,
             }
         }
         .boxed()
+    }
+
+    fn inflows(&self) -> BTreeMap<String, Inflow> {
+        self.inflows.inflows()
     }
 
     fn last_heard(&self, _: &str) -> Option<Instant> {
@@ -250,13 +256,21 @@ struct Call {
 }
 
 impl Call {
-    async fn make_over_links(self) -> Result<Bytes> {
+    async fn make_over_links(self, inflows: &InflowMeter) -> Result<Bytes> {
         let (links, from, to) = (self.net.slow_links(), self.from.clone(), self.to.clone());
         let is_urgent = self.channel.is_urgent(self.request.len());
+        let is_bulk = self.channel == Channel::Bulk && from != to;
         self.net.count_call(&from, &to);
         links.carry(&from, &to, self.request.len(), is_urgent).await;
         let reply = self.make().await?;
         links.carry(&to, &from, reply.len(), is_urgent).await;
+        let mut left = if is_bulk { reply.len() } else { 0 };
+        while left > 0 {
+            let since = Instant::now();
+            let bytes = links.pass_chokes(&to, &from, left).await;
+            inflows.note(&to, bytes, since);
+            left -= bytes;
+        }
         Ok(reply)
     }
 

@@ -1,14 +1,16 @@
 //! Links that carry only so many bytes a second, each behind one queue.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 /// How much of one message is in the queue at a time, as TCP's window would allow.
 const WINDOW_BYTES: usize = 16 << 10;
 /// About what TLS, TCP and IP add to a message.
 const WRAPPING_BYTES: usize = 100;
+/// How much of a reply passes a choke at a time.
+const PACKET_BYTES: usize = 256;
 
 /// The link by which each machine sends. Until they are limited, they take no time.
 #[derive(Default)]
@@ -29,6 +31,8 @@ struct Link {
     free_for_urgent: Option<Instant>,
     lag: Duration,
     carried: u64,
+    /// The rates of the bulk replies that it sends and receives. Each is locked while a packet passes.
+    chokes: [Option<Arc<tokio::sync::Mutex<u64>>>; 2],
 }
 
 impl SlowLinks {
@@ -41,6 +45,13 @@ impl SlowLinks {
     /// Delays all that one machine sends over its limited link, as others' traffic would.
     pub fn lag(&self, addr: &str, lag: Duration) {
         self.0.lock().links.entry(addr.into()).or_default().lag = lag;
+    }
+
+    /// Holds the bulk replies that one machine sends, and those that it receives, to so many bytes a
+    /// second. Other messages pass them, as they would in a short queue.
+    pub fn choke(&self, addr: &str, rates: [Option<u64>; 2]) {
+        let chokes = rates.map(|rate| rate.map(|rate| Arc::new(rate.into())));
+        self.0.lock().links.entry(addr.into()).or_default().chokes = chokes;
     }
 
     /// Lets urgent calls go ahead of the others in each queue, as Linux does by default.
@@ -60,6 +71,19 @@ impl SlowLinks {
 
     pub(super) fn are_limited(&self) -> bool {
         self.0.lock().bytes_a_second.is_some()
+    }
+
+    /// Takes the next part of a bulk reply, of which so much is `left`, through any chokes. Gives its size.
+    pub(super) async fn pass_chokes(&self, from: &str, to: &str, mut left: usize) -> usize {
+        for (way, addr) in [from, to].into_iter().enumerate() {
+            let choke = self.0.lock().links.get(addr).and_then(|link| link.chokes[way].clone());
+            if let Some(choke) = choke {
+                left = left.min(PACKET_BYTES);
+                let rate = choke.lock().await;
+                sleep(Duration::from_micros(left as u64 * 1_000_000 / *rate)).await;
+            }
+        }
+        left
     }
 
     pub(super) async fn carry(&self, from: &str, to: &str, bytes: usize, is_urgent: bool) {

@@ -7,13 +7,16 @@
 //! |---|---|
 //! | [`votes`] | What each shard is |
 //! | [`receipts`] | Which nodes hold it, and whether it is finished |
-//! | [`speeds`], [`gauge`] | Which nodes are slow, and whether to replace them |
+//! | [`speeds`], [`gauge`], [`links`] | Which nodes are slow, and whether to replace them |
 //! | [`staffing`] | Whom to ask when it is short of votes or holders |
+//! | [`losers`] | Whom to stop once others have done the work |
 //! | [`stripes`] | Whether it has parity in place of further holders |
 //! | [`headway`] | Whether the stage is getting anywhere, and when the attempt ends |
 
 mod gauge;
 mod headway;
+mod links;
+mod losers;
 mod receipts;
 mod speeds;
 mod staffing;
@@ -29,18 +32,21 @@ use std::{
 };
 
 use halocline_catalog::{Member, Racks};
-use halocline_core::{BrickId, Error, NodeId, Peer};
+use halocline_core::{BrickId, Error, NodeId, Peer, error};
 use tokio::time::Instant;
 
 use self::{headway::Headway, speeds::Speeds};
 pub use self::{
     headway::{Patience, Prospect, Stuck},
     receipts::Finished,
+    speeds::most_sick,
 };
 use super::{roll::Roll, shards::ShardPlan};
 use crate::{
     crosscheck::vote::{Ballot, Decision},
-    wire::{Descent, Outline, Outlook, Report, ShardTask, Suspects, TaskNumber, TaskState},
+    wire::{
+        Descent, Outline, Outlook, Report, ShardTask, StripePlan, Suspects, TaskNumber, TaskState,
+    },
 };
 
 /// Why an attempt at a stage ends without finishing it.
@@ -68,6 +74,10 @@ impl Task {
         self.state == TaskState::Working
     }
 
+    fn folds(&self) -> bool {
+        matches!(self.order, ShardTask::Fold(_))
+    }
+
     fn has_failed(&self) -> bool {
         matches!(self.state, TaskState::Failed { .. })
     }
@@ -76,12 +86,16 @@ impl Task {
 struct Shard {
     plan: ShardPlan,
     tasks: BTreeMap<NodeId, Task>,
+    /// The nodes that have been told to stop, and so have no task, with the number of that order.
+    stopped: BTreeMap<NodeId, TaskNumber>,
     ballot: Ballot<Outline>,
     decision: Decision<Outline>,
     /// How long the quickest node took.
     quickest: Option<Duration>,
     /// Whether its keepers may vote from an earlier job's rows or copies.
     keepers_may_reuse: bool,
+    /// The size of its source, if it was to be in a stripe.
+    striped_bytes: Option<u64>,
 }
 
 pub struct Tally<'a> {
@@ -95,10 +109,15 @@ pub struct Tally<'a> {
     shards: BTreeMap<u32, Shard>,
     /// The shards that are not finished.
     open: BTreeSet<u32>,
-    /// The shards at which each node has a task.
+    dissolved: Vec<Arc<StripePlan>>,
+    /// See [`Outlook::unkept`].
+    unkept: BTreeSet<u32>,
+    /// The shards at which each node has a task, or has been stopped.
     shards_of: BTreeMap<NodeId, BTreeSet<u32>>,
     /// How many tasks each node has been given since the start.
     further_tasks: BTreeMap<NodeId, u64>,
+    /// The bytes that those at striped shards add to each node's disk.
+    burdens: BTreeMap<NodeId, u64>,
     /// How many of those tasks ask each node first for their source.
     loans: BTreeMap<NodeId, u64>,
     headway: Headway,
@@ -129,8 +148,11 @@ impl<'a> Tally<'a> {
             suspects,
             shards: BTreeMap::new(),
             open: plans.keys().copied().collect(),
+            dissolved: Vec::new(),
+            unkept: BTreeSet::new(),
             shards_of: BTreeMap::new(),
             further_tasks: BTreeMap::new(),
+            burdens: BTreeMap::new(),
             loans: BTreeMap::new(),
             headway: Headway::new(patience, now),
             speeds: Speeds::new(plans.values().any(|plan| plan.stripe.is_some()), now),
@@ -141,12 +163,25 @@ impl<'a> Tally<'a> {
         for (index, mut plan) in plans {
             let (voters, order) = (plan.voters.clone(), plan.task.clone());
             let keepers = Vec::from_iter(plan.stripe.iter().flat_map(|it| it.keepers().to_vec()));
-            let (tasks, ballot, quickest) = Default::default();
+            let (tasks, stopped, ballot, quickest) = Default::default();
             let keepers_may_reuse = plan.stripe.iter().any(|it| it.descent != Descent::New)
                 || keepers.iter().any(|keeper| plan.kept_on.contains(keeper));
             plan.stripe.take_if(|it| it.descent == Descent::Remnant);
+            let striped_bytes = plan
+                .stripe
+                .as_ref()
+                .and_then(|it| Some(it.source_bytes[it.stripe.place_of(index)?]));
             let decision = Decision::Pending;
-            let shard = Shard { plan, tasks, ballot, decision, quickest, keepers_may_reuse };
+            let shard = Shard {
+                plan,
+                tasks,
+                stopped,
+                ballot,
+                decision,
+                quickest,
+                keepers_may_reuse,
+                striped_bytes,
+            };
             tally.shards.insert(index, shard);
             voters.iter().for_each(|voter| tally.assign(index, voter, order.clone()));
             keepers.into_iter().for_each(|keeper| tally.assign_keeper(index, keeper));
@@ -193,7 +228,8 @@ impl<'a> Tally<'a> {
         self.roll.add(peer);
         self.shards_of.entry(peer.id).or_default().insert(index);
         let (number, state, since) = (self.roll.next_task_number(), TaskState::Working, self.now);
-        let tasks = &mut self.shard(index).tasks;
+        let Shard { tasks, stopped, .. } = self.shard(index);
+        stopped.remove(&peer.id);
         let (failure, lacks_source) =
             tasks.remove(&peer.id).map(|it| (it.failure, it.lacks_source)).unwrap_or_default();
         tasks.insert(peer.id, Task { number, order, state, since, failure, lacks_source });
@@ -201,8 +237,9 @@ impl<'a> Tally<'a> {
 
     pub fn tasks(&self, node: NodeId) -> BTreeMap<u32, (TaskNumber, ShardTask)> {
         let task = |index| {
-            let Task { number, order, .. } = &self.shards[&index].tasks[&node];
-            (index, (*number, order.clone()))
+            let Shard { tasks, stopped, .. } = &self.shards[&index];
+            let task = tasks.get(&node).map(|it| (it.number, it.order.clone()));
+            (index, task.unwrap_or_else(|| (stopped[&node], ShardTask::Stop)))
         };
         self.shards_of(node).into_iter().map(task).collect()
     }
@@ -218,9 +255,17 @@ impl<'a> Tally<'a> {
         let mut refusal = None;
         for index in self.shards_of(node) {
             let shard = self.shards.get_mut(&index).expect("the shard is the stage's");
-            let task = shard.tasks.get_mut(&node).expect("the node has a task at its shard");
+            let Some(task) = shard.tasks.get_mut(&node) else { continue };
             let state = report.tasks.get(&index).filter(|(number, _)| *number >= task.number);
-            let state = state.map_or(TaskState::Working, |(_, state)| state.clone());
+            let state = match state {
+                None => TaskState::Working,
+                // The task came just as the one before it was stopping.
+                Some((_, TaskState::Stopped)) => {
+                    let error = error!(Unavailable, "a task was stopped");
+                    TaskState::Failed { error, unfinished: Vec::new() }
+                }
+                Some((_, state)) => state.clone(),
+            };
             match &state {
                 TaskState::Sealed(_) | TaskState::Folded(_) => {
                     _ = shard.quickest.get_or_insert(now - self.started)
@@ -282,13 +327,14 @@ impl<'a> Tally<'a> {
         self.open.clone().into_iter().for_each(|index| self.count(index));
         self.review_stripes();
         self.note_first_tries();
-        let changed = self.staff(self.open.clone());
+        let mut changed = self.staff(self.open.clone());
+        changed.extend(self.stop_losers());
         self.check_headway().map(|()| changed)
     }
 
     /// What the workers are told. A lost node is not slow, since it owes no vote.
     pub fn outlook(&self) -> Outlook {
-        let mut outlook = self.speeds.outlook();
+        let mut outlook = Outlook { unkept: self.unkept.clone(), ..self.speeds.outlook() };
         outlook.slow.retain(|&node| !self.roll.verdict(node).is_lost());
         outlook
     }

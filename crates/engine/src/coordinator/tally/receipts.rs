@@ -53,6 +53,7 @@ impl Tally<'_> {
         let shard = &self.shards[&index];
         let is_short = self.receipts(shard).count() < self.copies_of(shard)
             || self.awaits_keeper(shard)
+            || self.awaits_holder(shard)
             || self.awaits_heir(shard);
         if is_short && shard.decision != Decision::Tied {
             self.open.insert(index);

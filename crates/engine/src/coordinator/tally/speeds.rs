@@ -3,6 +3,7 @@
 //! A node is *slow* if, against the median node:
 //!
 //! - its disk or its cores hold it up, and do far less in the time that they are busy;
+//! - its [link](super::links) is always busy, and carries far less;
 //! - one call to its disk has been open for far longer; or
 //! - its report is overdue, while the others have little to do.
 //!
@@ -20,7 +21,10 @@ use halocline_catalog::USUAL_PACE;
 use halocline_core::NodeId;
 use tokio::time::Instant;
 
-use super::gauge::{Gauge, Resource};
+use super::{
+    gauge::{Gauge, Resource},
+    links::Links,
+};
 use crate::{
     crosscheck::vote::QUORUM,
     timeouts,
@@ -67,6 +71,9 @@ const FEW_BRICKS: f64 = 8.0;
 /// A slow node keeps this percentage of its share of new arrays, so that its recovery will show.
 const LEAST_PACE: u16 = 10;
 
+/// A node passes its trial once it has worked for this many times as long as a rate is remembered.
+const TRIAL_LENGTH: f64 = 3.0;
+
 /// What is known of one node.
 #[derive(Default)]
 struct Track {
@@ -85,9 +92,19 @@ struct Track {
     is_late: bool,
     /// Whether its last report showed work, with more to come.
     is_busy: bool,
+    /// See [`Links::slow_pace`].
+    link_pace: Option<f64>,
     /// Since when it has seemed slow.
     doubted: Option<Instant>,
     lag: Option<Lag>,
+    trial: Option<Trial>,
+}
+
+/// How a node stands that an earlier job found slow. It counts as slow while its trial is open.
+#[derive(Clone, Copy, PartialEq)]
+enum Trial {
+    Open,
+    Passed,
 }
 
 #[derive(Clone, Copy)]
@@ -100,6 +117,8 @@ struct Lag {
 
 /// What the median node shows. Times are in seconds.
 struct Usual {
+    /// Whether enough has been done to compare rates.
+    is_large: bool,
     rates: [Option<f64>; Resource::ALL.len()],
     /// The rates of the slowest node that [must be sound](worst_sound).
     low_rates: [Option<f64>; Resource::ALL.len()],
@@ -111,6 +130,7 @@ struct Usual {
 
 pub struct Speeds {
     tracks: BTreeMap<NodeId, Track>,
+    links: Links,
     /// The seconds that the median sound node will take over the stage, and over one brick.
     forecast: Option<(f64, f64)>,
     usual_length: Duration,
@@ -126,9 +146,10 @@ pub struct Speeds {
 
 impl Speeds {
     pub fn new(are_in_step: bool, now: Instant) -> Self {
-        let (tracks, forecast, usual_length) = Default::default();
+        let (tracks, links, forecast, usual_length) = Default::default();
         Self {
             tracks,
+            links,
             forecast,
             usual_length,
             memory: LEAST_MEMORY,
@@ -137,6 +158,11 @@ impl Speeds {
             stirred: now,
             are_in_step,
         }
+    }
+
+    /// See [`trials`](crate::coordinator::trials).
+    pub fn put_on_trial(&mut self, node: NodeId) {
+        self.tracks.entry(node).or_default().trial = Some(Trial::Open);
     }
 
     pub fn expect_report(&mut self, node: NodeId, due: Instant) {
@@ -150,6 +176,7 @@ impl Speeds {
     }
 
     pub fn note(&mut self, node: NodeId, report: &Report, now: Instant) {
+        self.links.note(node, &report.flows, now);
         let (track, load) = (self.tracks.entry(node).or_default(), report.load);
         let (before, heard) =
             track.load.replace((load, now)).unwrap_or((Load::default(), self.started));
@@ -188,6 +215,10 @@ impl Speeds {
         if passed < 1.5 * timeouts::STAFFING_PERIOD.as_secs_f64() {
             self.mark_late(&usual);
         }
+        self.links.judge(now);
+        for (&node, track) in &mut self.tracks {
+            track.link_pace = self.links.slow_pace(node, now);
+        }
         let paces = Vec::from_iter(self.tracks.values().map(|track| track.slow_pace(&usual)));
         // If many seem slow, then the work is uneven, or all of them are overloaded.
         let are_few = 3 * paces.iter().flatten().count() <= paces.len() + 1;
@@ -208,9 +239,13 @@ impl Speeds {
                 };
                 Lag { pace, lost }
             });
+            if track.trial == Some(Trial::Open) && usual.is_large && track.keeps_pace(self.memory) {
+                track.trial = Some(Trial::Passed);
+                tracing::info!(%node, "a node is no longer slow");
+            }
             match track.lag {
                 Some(Lag { pace, .. }) if !was_slow => {
-                    tracing::info!(%node, pace, "a node is slow")
+                    tracing::info!(%node, pace, link = track.link_pace.is_some(), "a node is slow")
                 }
                 None if was_slow => tracing::info!(%node, "a node is no longer slow"),
                 _ => {}
@@ -247,7 +282,7 @@ impl Speeds {
             let rate = track.gauges[Resource::Cores as usize].rate()?;
             Some(rate * cores.busy.div_duration_f64(disk.busy).min(1.0))
         }));
-        Some(Usual { rates, low_rates, needed_of_cores, long_call, longest_wait })
+        Some(Usual { is_large, rates, low_rates, needed_of_cores, long_call, longest_wait })
     }
 
     /// If more than two are overdue, the delay is a forwarder's, or this node's own.
@@ -278,7 +313,7 @@ impl Speeds {
     }
 
     pub fn is_slow(&self, node: NodeId) -> bool {
-        self.tracks.get(&node).is_some_and(|track| track.lag.is_some())
+        self.tracks.get(&node).is_some_and(Track::is_slow)
     }
 
     /// Whether a node is slow, and is costing the stage more than it would to make its shards again.
@@ -293,8 +328,9 @@ impl Speeds {
         let left = (track.bricks() - track.bricks_done as f64).max(0.5);
         let finish = elapsed + left * a_brick / pace;
         let cost = if self.are_in_step { COST_IN_STRIPES } else { COST_OF_REPLACING };
-        // Sound nodes' cores may be mostly idle, so slow ones must be seen to fall behind.
-        let keeps_up = track.gauges[Resource::Cores as usize].is_bottleneck()
+        // Sound nodes' cores and links may be mostly idle, so slow ones must be seen to fall behind.
+        let keeps_up = (track.gauges[Resource::Cores as usize].is_bottleneck()
+            || track.link_pace == Some(pace))
             && elapsed * track.bricks() / (track.bricks_done + 1) as f64 <= (1.0 + cost) * length;
         let will_be_late =
             lost >= PROOF && finish > (1.0 + COST_OF_REPLACING) * length && !keeps_up;
@@ -317,17 +353,25 @@ impl Speeds {
 
     /// What the workers are told.
     pub fn outlook(&self) -> Outlook {
-        let slow = self.tracks.iter().filter(|(_, track)| track.lag.is_some());
+        let slow = self.tracks.iter().filter(|(_, track)| track.is_slow());
         Outlook {
             slow: slow.map(|(&node, _)| node).collect(),
             still_for: self.judged - self.stirred,
+            ..Outlook::default()
         }
     }
 
-    /// The pace, in percent, of each node that is slow but has not stopped.
+    /// The pace, in percent, of each node that is slow but has not stopped, or has passed its trial.
+    /// A slow link is left out, since no trial would show its recovery.
     pub fn slow_paces(&self) -> BTreeMap<NodeId, u16> {
         let pace = |(&node, track): (&NodeId, &Track)| {
-            let Lag { pace, .. } = track.lag.filter(|it| it.pace > 0.0 && it.lost >= PROOF)?;
+            if track.trial == Some(Trial::Passed) && track.doubted.is_none() {
+                return Some((node, USUAL_PACE));
+            }
+            let lag = track.lag.filter(|it| track.link_pace != Some(it.pace));
+            let Lag { pace, .. } = lag.filter(|it| {
+                it.lost >= PROOF && (it.pace > 0.0 || self.are_in_step && track.is_starved())
+            })?;
             Some((node, LEAST_PACE.max((pace * f64::from(USUAL_PACE)) as u16)))
         };
         self.tracks.iter().filter_map(pace).collect()
@@ -337,6 +381,24 @@ impl Speeds {
 impl Track {
     fn bricks(&self) -> f64 {
         self.load.map_or(0.0, |(load, _)| load.bricks as f64)
+    }
+
+    fn is_slow(&self) -> bool {
+        self.lag.is_some() || self.trial == Some(Trial::Open)
+    }
+
+    /// Whether it has gone on answering long after it seemed to stop, as one does whose threads get
+    /// next to no time. It would dissolve a stripe of the next job too.
+    fn is_starved(&self) -> bool {
+        let lasted = self.load.zip(self.doubted).map(|((_, heard), since)| heard - since);
+        lasted > Some(timeouts::SLOW_TASK)
+    }
+
+    /// Whether it is in no doubt, having done all its work or enough to judge it by.
+    fn keeps_pace(&self, memory: f64) -> bool {
+        let worked = self.load.map_or(0.0, |(load, _)| load.own_time().as_secs_f64());
+        let has_shown = self.bricks_done as f64 >= self.bricks() || worked >= TRIAL_LENGTH * memory;
+        self.doubted.is_none() && self.bricks_done > 0 && has_shown
     }
 
     /// Its speed as a part of the median node's, if it is slow.
@@ -367,18 +429,23 @@ impl Track {
         };
         let paces = Resource::ALL.into_iter().enumerate().filter_map(pace);
         let has_stalled = self.load?.0.longest_disk_call.as_secs_f64() > usual.longest_wait;
-        paces.min_by(f64::total_cmp).or(has_stalled.then_some(0.0))
+        paces.min_by(f64::total_cmp).or(has_stalled.then_some(0.0)).or(self.link_pace)
     }
+}
+
+/// How many of these nodes may be sick at once.
+pub fn most_sick(nodes: usize) -> usize {
+    (nodes / ONE_SICK_IN).max(QUORUM - 1)
 }
 
 /// The highest of some nodes' values, once those of as many as may be sick are left out.
 fn worst_sound(values: impl Iterator<Item = f64>) -> Option<f64> {
     let mut values = Vec::from_iter(values);
-    let sick = (values.len() / ONE_SICK_IN).max(QUORUM - 1).min(values.len().checked_sub(1)? / 2);
+    let sick = most_sick(values.len()).min(values.len().checked_sub(1)? / 2);
     Some(*values.select_nth_unstable_by(sick, |a, b| b.total_cmp(a)).1)
 }
 
-fn median(values: impl Iterator<Item = f64>) -> Option<f64> {
+pub(super) fn median(values: impl Iterator<Item = f64>) -> Option<f64> {
     let mut values = Vec::from_iter(values);
     let middle = values.len() / 2;
     (!values.is_empty()).then(|| *values.select_nth_unstable_by(middle, f64::total_cmp).1)

@@ -8,7 +8,7 @@ use halocline_core::{Digest, ErrorKind, NodeId, Peer};
 use super::{Shard, Tally, Task};
 use crate::{
     coordinator::{roll::member, shards::ShardPlan},
-    crosscheck::vote::Decision,
+    crosscheck::vote::{Decision, QUORUM},
     timeouts,
     wire::{ShardTask, TaskState},
 };
@@ -43,6 +43,8 @@ impl Tally<'_> {
                 }
                 self.assign(index, &peer, order);
                 *self.further_tasks.entry(peer.id).or_default() += 1;
+                *self.burdens.entry(peer.id).or_default() +=
+                    self.shards[&index].burden_on(&peer).unwrap_or(0);
                 changed.insert(peer);
             }
         }
@@ -68,14 +70,21 @@ impl Tally<'_> {
         let ranked = self.candidates(shard, want).into_iter().filter_map(|peer| {
             let is_repeat = self.would_repeat(shard, peer.id, &order)?;
             let lacks_kept_work = want == Want::Maker && !kept_on.contains(&peer.id);
-            let is_poor = (is_repeat, lacks_kept_work, self.has_other_place(shard, peer.id));
+            let has_other_place = self.has_other_place(shard, peer.id);
+            let is_poor = (is_repeat, self.is_replaced(peer.id), lacks_kept_work, has_other_place);
             let is_outside = [sources, voters].map(|nodes| !nodes.contains(peer));
             let crowds = racks.crowds(peer.id, unfailed.iter().copied());
             let load = (self.further_tasks.get(&peer.id), self.loans.get(&peer.id));
             // The same replicas get the same substitute from job to job, which keeps groups few.
             let draw = Digest::of_value(&(sources.first().map(|first| first.id), peer.id));
             let is_slow = self.speeds.is_slow(peer.id);
-            Some(((is_poor, is_outside, crowds, is_slow, !heirs.contains(peer), load, draw), peer))
+            // A stripe's trouble makes many tasks at once, whose sources are on a few nodes. It was
+            // chosen for its fast links, so the disk with the least to do comes first.
+            let burden = shard
+                .burden_on(peer)
+                .map(|more| (crowds, is_slow, more + self.burdens.get(&peer.id).unwrap_or(&0)));
+            let otherwise = (is_outside, crowds, is_slow, !heirs.contains(peer), load, draw);
+            Some(((is_poor, burden, otherwise), peer))
         });
         let (_, peer) = ranked.min()?;
         Some((peer.clone(), order))
@@ -131,17 +140,20 @@ impl Tally<'_> {
     /// Until some node has shown that a shard can be made, it stays with its source, unless a node
     /// is still at it and only slow. One that has no source moves on, but not from one silent node
     /// to the next, since it may be killing them. An upload's moves on once a replica has failed at
-    /// it, since another node may reach the replicas that this one cannot.
+    /// it, since another node may reach the replicas that this one cannot. The member of a
+    /// dissolved stripe moves on if a node is still at it, and no more are down than may be by chance.
     fn may_be_made_anywhere(&self, shard: &Shard) -> bool {
         let is_down = |it: &&Member| !it.alive || !self.answers(it.peer.id);
+        let down = || self.members.iter().filter(is_down).count();
         shard.ballot.voters().len() > 0
+            || shard.has_lost_stripe() && self.hopeful(shard).next().is_some() && down() < QUORUM
             || self.has_keepers_outlived_holder(shard)
             || self.live(shard).any(|(node, task)| task.is_working() && self.is_replaced(node))
             || matches!(shard.plan.task, ShardTask::Gather(_))
                 && shard.tasks.values().any(|task| task.failure.is_some())
             || shard.plan.task == ShardTask::Generate
                 && self.hopeful(shard).next().is_none()
-                && self.members.iter().filter(is_down).count() < MOST_VICTIMS
+                && down() < MOST_VICTIMS
     }
 
     /// The members that may be given a shard, whether or not they have its source.
@@ -156,9 +168,11 @@ impl Tally<'_> {
         if !self.answers(node) {
             return None;
         }
-        let Some(task) = shard.tasks.get(&node) else { return Some(false) };
+        let Some(task) = shard.tasks.get(&node) else {
+            return Some(shard.stopped.contains_key(&node));
+        };
         match &task.state {
-            TaskState::Working => None,
+            TaskState::Working | TaskState::Stopped => None,
             TaskState::Sealed(_) => {
                 (order.gives_vote() && !shard.ballot.has_voted(node)).then_some(false)
             }
@@ -176,9 +190,11 @@ impl Tally<'_> {
     /// The live nodes that are at work on a shard, and can be counted on.
     pub(super) fn hopeful<'s>(&'s self, shard: &'s Shard) -> impl Iterator<Item = NodeId> {
         let working = self.live(shard).filter(|(_, task)| task.is_working());
-        working
-            .filter(|(node, task)| !self.is_replaced(*node) && !self.is_overdue(shard, *node, task))
-            .map(|(node, _)| node)
+        working.filter(|(node, task)| !self.is_given_up(shard, *node, task)).map(|(node, _)| node)
+    }
+
+    pub(super) fn is_given_up(&self, shard: &Shard, node: NodeId, task: &Task) -> bool {
+        self.is_replaced(node) || self.is_overdue(shard, node, task)
     }
 
     /// With one copy, a substitute would have only the slow node to borrow from.
@@ -207,7 +223,8 @@ impl Tally<'_> {
     fn unasked_heirs<'s>(&'s self, shard: &'s Shard) -> impl Iterator<Item = &'s Peer> {
         shard.plan.heirs.iter().filter(|Peer { id, .. }| {
             let takes_data = member(&self.members, *id).is_some_and(Member::takes_data);
-            takes_data && self.answers(*id) && !shard.tasks.contains_key(id)
+            let was_asked = shard.tasks.contains_key(id) || shard.stopped.contains_key(id);
+            takes_data && self.answers(*id) && !was_asked
         })
     }
 

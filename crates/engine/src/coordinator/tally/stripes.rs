@@ -6,9 +6,9 @@
 
 use std::collections::BTreeSet;
 
-use halocline_core::{Digest, NodeId};
+use halocline_core::{Digest, NodeId, Peer};
 
-use super::{Finished, Shard, Tally};
+use super::{Finished, Shard, Tally, Task};
 use crate::{
     coordinator::roll::{Verdict, member},
     crosscheck::vote::Decision,
@@ -16,6 +16,15 @@ use crate::{
 };
 
 impl Shard {
+    pub(super) fn has_lost_stripe(&self) -> bool {
+        self.striped_bytes.is_some() && self.plan.stripe.is_none()
+    }
+
+    /// About the bytes that a node would read and write to make it, if it was to be in a stripe.
+    pub(super) fn burden_on(&self, peer: &Peer) -> Option<u64> {
+        Some(self.striped_bytes? * if self.plan.sources.contains(peer) { 2 } else { 1 })
+    }
+
     fn folded_by(&self, keeper: NodeId) -> Option<&Folded> {
         match &self.tasks.get(&keeper)?.state {
             TaskState::Folded(folded) => Some(folded),
@@ -58,15 +67,24 @@ impl Tally<'_> {
         keepers.any(|&keeper| shard.folded_by(keeper).is_none())
     }
 
+    /// A node on [trial](crate::coordinator::trials) may finish first, and be in the wrong rack.
+    pub(super) fn awaits_holder(&self, shard: &Shard) -> bool {
+        let [holder, _, ..] = &shard.plan.voters[..] else { return false };
+        shard.plan.stripe.is_some() && self.hopeful(shard).any(|node| node == holder.id)
+    }
+
     /// Whether too few nodes are storing a shard that has keepers. Their votes would settle it in the
     /// end, but they store nothing, and a node that starts only then would hold up the whole job.
     /// Keepers that have it already vote early, so one writer is enough then, and the rest copy from it.
     pub(super) fn lacks_writer(&self, shard: &Shard) -> bool {
-        let folds = |node| matches!(shard.tasks[&node].order, ShardTask::Fold(_));
         let sealed = self.live(shard).filter(|(_, it)| matches!(it.state, TaskState::Sealed(_)));
-        let writers = self.hopeful(shard).filter(|&node| !folds(node)).count() + sealed.count();
+        let writers = self.hopeful_writers(shard) + sealed.count();
         let wanted = if shard.keepers_may_reuse { 1 } else { self.copies_of(shard) };
-        shard.tasks.keys().copied().any(folds) && writers < wanted
+        (shard.has_lost_stripe() || shard.tasks.values().any(Task::folds)) && writers < wanted
+    }
+
+    pub(super) fn hopeful_writers(&self, shard: &Shard) -> usize {
+        self.hopeful(shard).filter(|node| !shard.tasks[node].folds()).count()
     }
 
     /// If so, it was not the shard's cells that killed its holder.
@@ -82,7 +100,10 @@ impl Tally<'_> {
         members.any(|other| !std::ptr::eq(other, shard) && other.tasks.contains_key(&node))
     }
 
-    fn members_of<'s>(&'s self, plan: &'s StripePlan) -> impl Iterator<Item = &'s Shard> {
+    pub(super) fn members_of<'s>(
+        &'s self,
+        plan: &'s StripePlan,
+    ) -> impl Iterator<Item = &'s Shard> {
         plan.stripe.members.iter().map(|index| &self.shards[index])
     }
 
@@ -98,6 +119,7 @@ impl Tally<'_> {
                 self.shard(member).plan.stripe = None;
                 self.count_receipts(member);
             }
+            self.dissolved.push(plan);
         }
     }
 
@@ -110,7 +132,9 @@ impl Tally<'_> {
         };
         let is_late = task.is_working() && self.hopeful(shard).all(|node| node != keeper);
         self.roll.verdict(keeper) == Verdict::Sound
-            && matches!(task.order, ShardTask::Fold(_))
+            && task.folds()
+            // An earlier coordinator may have had it make a copy instead.
+            && !matches!(task.state, TaskState::Sealed(_))
             && !(task.has_failed() || is_late || is_outvoted)
     }
 
@@ -121,14 +145,16 @@ impl Tally<'_> {
         let mut places = Vec::<(NodeId, Sealed)>::new();
         let (racks, mut taken) = (&self.stripe_racks, BTreeSet::from_iter(keepers.to_vec()));
         for member in self.members_of(plan) {
-            let (node, sealed) = self.receipts(member).find(|&(node, sealed)| {
+            let fitting = self.receipts(member).filter(|&(node, sealed)| {
                 let covers = |&keeper: &NodeId| {
                     member.ballot.vote_of(keeper) == Some(sealed.outline())
                         && member.folded_by(keeper).is_some_and(|it| it.imprint == sealed.imprint)
                 };
                 let is_apart = !taken.contains(&node) && !racks.crowds(node, taken.iter().copied());
                 is_apart && keepers.iter().all(covers)
-            })?;
+            });
+            let planned = member.plan.voters.first().map(|holder| holder.id);
+            let (node, sealed) = fitting.min_by_key(|&(node, _)| Some(node) != planned)?;
             taken.insert(node);
             places.push((node, sealed.clone()));
         }

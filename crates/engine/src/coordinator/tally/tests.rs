@@ -353,3 +353,37 @@ fn a_fourth_copy_of_a_shard_does_not_fill_the_budget() {
         assert_eq!(tally.headway(), total);
     }
 }
+
+#[test]
+fn a_loser_is_stopped_only_after_the_third_receipt_and_may_be_asked_again() {
+    let (mut tally, late) = (tally(Instant::now()), 2 * SLOW_TASK);
+    let order = |tally: &Tally| tally.tasks(NodeId(2))[&0].1.clone();
+    (0..2).for_each(|id| tally.seal(id, "right"));
+    assert_eq!(tally.staffed(&[4], late), [3]);
+    assert!(tally.staffed(&[4], late).is_empty() && order(&tally) == ShardTask::Compute);
+    tally.seal(3, "right");
+    assert!(tally.staffed(&[4], late) == [2] && order(&tally) == ShardTask::Stop);
+    tally.hear(2, TaskState::Stopped);
+    assert!(tally.holders_at_end() == Some(vec![0, 1, 3]) && !tally.has_short_vote());
+
+    tally.lose(NodeId(3));
+    assert!(tally.staffed(&[3, 4], late) == [2] && order(&tally).is_copy());
+    // The order came before the last task had stopped.
+    tally.hear(2, TaskState::Stopped);
+    assert_eq!(tally.staffed(&[3, 4], late + TASK_RETRY), [2]);
+    tally.seal(2, "right");
+    assert_eq!(tally.holders_at_end(), Some(vec![0, 1, 2]));
+}
+
+#[test]
+fn a_substitute_that_loses_is_stopped_and_a_replica_that_is_catching_up_is_not() {
+    for (winner, stopped) in [(2, vec![3]), (3, vec![])] {
+        let mut tally = tally(Instant::now());
+        (0..2).for_each(|id| tally.seal(id, "right"));
+        tally.lose(NodeId(2));
+        assert_eq!(tally.staffed(&[4], Duration::ZERO), [3]);
+        tally.hear(2, TaskState::Working);
+        tally.seal(winner, "right");
+        assert_eq!(tally.staffed(&[4], Duration::ZERO), stopped);
+    }
+}

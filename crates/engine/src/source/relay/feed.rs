@@ -105,6 +105,16 @@ impl Feed {
         }
     }
 
+    /// Waits no more for the keepers.
+    pub fn dismiss_keepers(&self) {
+        let keepers = &self.voters - &[self.local.me().id].into();
+        self.state.send_if_modified(|state| {
+            let is_news = !keepers.is_subset(&state.laggards);
+            state.laggards.extend(keepers);
+            is_news
+        });
+    }
+
     /// The first of the keepers that are waited for to fall silent. None if none is waited for.
     async fn silent_keeper(&self) -> Option<NodeId> {
         let (members, me) = (self.local.catalog.members(), self.local.me());

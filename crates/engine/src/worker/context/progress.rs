@@ -102,7 +102,8 @@ impl RunProgress {
     }
 
     /// Notes an assignment, and gives the tasks in it that must be started: those that are new, and
-    /// those that failed under a lower number, or gave only a copy where a vote is now wanted.
+    /// those that failed under a lower number, or gave only a copy where a vote is now wanted. A
+    /// [`ShardTask::Stop`] is among them if it has something to stop.
     pub fn accept(&self, tasks: BTreeMap<u32, (TaskNumber, ShardTask)>) -> Vec<(u32, ShardTask)> {
         let mut to_start = Vec::new();
         self.news.send_if_modified(|news| {
@@ -112,10 +113,16 @@ impl RunProgress {
                     TaskState::Working => true,
                     TaskState::Sealed(_) => !owes_vote,
                     TaskState::Folded(_) => matches!(task, ShardTask::Fold(_)),
-                    TaskState::Failed { .. } => false,
+                    TaskState::Failed { .. } | TaskState::Stopped => false,
                 };
                 match news.tasks.get_mut(&shard) {
                     Some((known, _)) if *known >= number => {}
+                    _ if task == ShardTask::Stop => {
+                        let (known, state) =
+                            news.tasks.entry(shard).or_insert((number, TaskState::Stopped));
+                        *known = number;
+                        to_start.extend((*state == TaskState::Working).then_some((shard, task)));
+                    }
                     Some((known, state)) if suffices(state) => {
                         *known = number;
                         news.revision += 1;
@@ -171,8 +178,19 @@ impl RunProgress {
         });
     }
 
+    pub fn age(&self) -> Duration {
+        self.started.elapsed()
+    }
+
     pub fn is_busy(&self) -> bool {
         self.news.borrow().is_busy()
+    }
+
+    /// Ends once a shard's task has been stopped.
+    pub async fn stopped(&self, shard: u32) {
+        let is_stopped =
+            |news: &Report| matches!(news.tasks.get(&shard), Some((_, TaskState::Stopped)));
+        drop(self.news.subscribe().wait_for(is_stopped).await);
     }
 
     /// Waits up to `hold` until no task is working and the report's revision is not the one `seen`.
@@ -325,5 +343,22 @@ mod tests {
         assert_eq!(starts(5), 0);
         assert_eq!(progress.report().tasks[&7], ((1, 5), TaskState::Sealed(Sealed::default())));
         assert!(!progress.is_busy());
+    }
+
+    #[tokio::test]
+    async fn a_stop_takes_no_receipt_and_holds_only_against_lower_numbers() {
+        use ShardTask::{Compute, Stop};
+        let progress = RunProgress::new(Stopwatch::new(1), DiskMeter::new(1));
+        let acts = |count, task| progress.accept([(7, ((1, count), task))].into()).len();
+        assert_eq!(
+            [acts(2, Stop), acts(1, Compute), acts(3, Compute), acts(2, Stop)],
+            [0, 0, 1, 0]
+        );
+        assert_eq!(acts(4, Stop), 1);
+
+        let sealed = TaskState::Sealed(Sealed::default());
+        progress.end_task(7, sealed.clone());
+        assert_eq!(acts(5, Stop), 0);
+        assert_eq!(progress.report().tasks[&7], ((1, 5), sealed));
     }
 }

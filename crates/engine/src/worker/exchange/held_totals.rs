@@ -78,6 +78,7 @@ impl Exchange {
         tokio::select! {
             biased;
             _ = settled.wait_for(|settled| settled.contains(&brick)) => {}
+            () = self.context.progress.stopped(self.plan.layout().shard_of(brick)) => {}
             () = self.context.progress.standstill() => {}
         }
     }

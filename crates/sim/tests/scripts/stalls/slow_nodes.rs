@@ -1,5 +1,9 @@
 //! One node that is far slower than its peers, and clusters in which all are equally slow.
 
+mod links;
+mod losers;
+mod trials;
+
 use std::{pin::pin, time::Duration};
 
 use fastrand::Rng;
@@ -17,6 +21,12 @@ const NODES: usize = 12;
 
 fn cluster(disk_time: Duration) -> Cluster {
     Cluster::new(setup(disk_time))
+}
+
+fn striping(seed: u64) -> Cluster {
+    let mut setup = Setup { seed, ..setup(DISK_TIME) };
+    setup.settings.striping = Striping::Always;
+    Cluster::new(setup)
 }
 
 fn setup(disk_time: Duration) -> Setup {
