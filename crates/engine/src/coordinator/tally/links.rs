@@ -14,11 +14,14 @@ use std::{
 use halocline_core::NodeId;
 use tokio::time::Instant;
 
-use super::speeds::median;
+use super::speeds::{median, most_sick};
 use crate::wire::Flow;
 
-/// The part of the usual rate below which an end is choked, and of its share below which a flow crawls.
-const SLOW_PACE: f64 = 0.25;
+/// The part of the usual rate below which an end is choked. Nodes that are short of cores often fall
+/// to a tenth for a moment (journal/sick-stripes.md).
+const CHOKED: f64 = 1.0 / 16.0;
+/// The part of its share of the other end below which a flow crawls.
+const CRAWLING: f64 = 0.25;
 /// The part of the time for which one flow must crawl to count, and an end's must in all.
 const FLOW_STRAIN: f64 = 0.3;
 const END_STRAIN: f64 = 0.6;
@@ -26,7 +29,7 @@ const PERIOD: Duration = Duration::from_millis(200);
 /// A report that is older says nothing of the present.
 const STALE: Duration = Duration::from_secs(1);
 /// How long a node must seem choked. A lost packet stops a flow for less.
-const PROOF: Duration = Duration::from_millis(600);
+const PROOF: Duration = Duration::from_millis(1200);
 /// Others go round a slow node, so its link then shows nothing. It is tried again after this long, and
 /// after twice as long each further time.
 const FIRST_REST: Duration = Duration::from_secs(8);
@@ -85,7 +88,8 @@ impl Links {
         self.judged = Some(now);
         for (node, pace) in choked {
             let since = *self.doubted.entry(node).or_insert(*doubted.get(&node).unwrap_or(&now));
-            if now - since >= PROOF {
+            let are_few = self.verdicts.len() < most_sick(self.peaks.len());
+            if now - since >= PROOF && (are_few || self.verdicts.contains_key(&node)) {
                 let rest = match self.verdicts.get(&node) {
                     Some(last) if now < last.until => last.rest,
                     Some(last) => 2 * last.rest,
@@ -118,8 +122,8 @@ impl Links {
         let mut crawling = BTreeMap::<End, Vec<(End, f64)>>::new();
         for (end, other, Traffic { rate, strain }) in self.halves(now) {
             let share = usual / totals[&other].strain.max(1.0);
-            let crawls = strain > FLOW_STRAIN && rate / strain < SLOW_PACE * share;
-            if crawls && totals[&end].rate < SLOW_PACE * usual {
+            let crawls = strain > FLOW_STRAIN && rate / strain < CRAWLING * share;
+            if crawls && totals[&end].rate < CHOKED * usual {
                 crawling.entry(end).or_default().push((other, strain));
             }
         }
@@ -174,7 +178,7 @@ mod tests {
             [|from, _| from == 3, |_, to| to == 3, |from, to| from == 3 || to == 3];
         for (crawls, others) in crawls.into_iter().flat_map(|it| [(it, (0, 0)), (it, (900, 90))]) {
             let flow = |from, to| if crawls(from, to) { (30, 100) } else { others };
-            assert_eq!(slow_after(&mut after_full_links(), 1, flow), [3]);
+            assert_eq!(slow_after(&mut after_full_links(), 2, flow), [3]);
         }
     }
 
@@ -182,7 +186,7 @@ mod tests {
     fn a_lone_flow_is_blamed_on_its_sender_unless_both_ends_are_busy_with_others() {
         for (others, slow) in [((0, 0), vec![3]), ((900, 90), vec![])] {
             let flow = |from, to| if (from, to) == (3, 0) { (30, 100) } else { others };
-            assert_eq!(slow_after(&mut after_full_links(), 1, flow), slow);
+            assert_eq!(slow_after(&mut after_full_links(), 2, flow), slow);
         }
     }
 
@@ -196,10 +200,19 @@ mod tests {
     }
 
     #[test]
+    fn only_two_of_twelve_are_ever_blamed() {
+        let mut state = after_full_links();
+        for node in 0..3 {
+            let flow = |from, _| if from == node { (30, 100) } else { (0, 0) };
+            assert_eq!(slow_after(&mut state, 2, flow).contains(&node), node < 2);
+        }
+    }
+
+    #[test]
     fn a_slow_link_is_tried_again_ever_less_often() {
         let mut state = after_full_links();
         for rest in [8, 16, 32] {
-            slow_after(&mut state, 1, |from, _| if from == 3 { (30, 100) } else { (0, 0) });
+            slow_after(&mut state, 2, |from, _| if from == 3 { (30, 100) } else { (0, 0) });
             assert_eq!(slow_after(&mut state, rest - 1, |_, _| (0, 0)), [3]);
             assert!(slow_after(&mut state, 2, |_, _| (0, 0)).is_empty());
         }

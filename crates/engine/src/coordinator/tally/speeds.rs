@@ -100,11 +100,13 @@ struct Track {
     trial: Option<Trial>,
 }
 
-/// How a node stands that an earlier job found slow. It counts as slow while its trial is open.
+/// How a node stands that an earlier job found slow. It counts as slow until it has passed.
 #[derive(Clone, Copy, PartialEq)]
 enum Trial {
     Open,
     Passed,
+    /// It has seemed slow again, if only for a moment, and with far less than a node's usual work.
+    Failed,
 }
 
 #[derive(Clone, Copy)]
@@ -239,7 +241,13 @@ impl Speeds {
                 };
                 Lag { pace, lost }
             });
-            if track.trial == Some(Trial::Open) && usual.is_large && track.keeps_pace(self.memory) {
+            if track.trial.is_some() && track.doubted.is_some() {
+                track.trial = Some(Trial::Failed);
+            }
+            if track.trial == Some(Trial::Open)
+                && usual.is_large
+                && track.has_been_tried(self.memory)
+            {
                 track.trial = Some(Trial::Passed);
                 tracing::info!(%node, "a node is no longer slow");
             }
@@ -365,7 +373,7 @@ impl Speeds {
     /// A slow link is left out, since no trial would show its recovery.
     pub fn slow_paces(&self) -> BTreeMap<NodeId, u16> {
         let pace = |(&node, track): (&NodeId, &Track)| {
-            if track.trial == Some(Trial::Passed) && track.doubted.is_none() {
+            if track.trial == Some(Trial::Passed) {
                 return Some((node, USUAL_PACE));
             }
             let lag = track.lag.filter(|it| track.link_pace != Some(it.pace));
@@ -384,7 +392,7 @@ impl Track {
     }
 
     fn is_slow(&self) -> bool {
-        self.lag.is_some() || self.trial == Some(Trial::Open)
+        self.lag.is_some() || self.trial.is_some_and(|it| it != Trial::Passed)
     }
 
     /// Whether it has gone on answering long after it seemed to stop, as one does whose threads get
@@ -394,11 +402,11 @@ impl Track {
         lasted > Some(timeouts::SLOW_TASK)
     }
 
-    /// Whether it is in no doubt, having done all its work or enough to judge it by.
-    fn keeps_pace(&self, memory: f64) -> bool {
+    /// Whether it has done all its work, or enough to judge it by.
+    fn has_been_tried(&self, memory: f64) -> bool {
         let worked = self.load.map_or(0.0, |(load, _)| load.own_time().as_secs_f64());
         let has_shown = self.bricks_done as f64 >= self.bricks() || worked >= TRIAL_LENGTH * memory;
-        self.doubted.is_none() && self.bricks_done > 0 && has_shown
+        self.bricks_done > 0 && has_shown
     }
 
     /// Its speed as a part of the median node's, if it is slow.

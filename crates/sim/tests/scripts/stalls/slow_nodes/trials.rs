@@ -44,6 +44,7 @@ fn a_slow_node_gets_no_place_in_new_stripes_until_it_has_recovered() {
             }
 
             cluster.machines[victim].set_disk_time(DISK_TIME);
+            cluster.sleep(60 * SECOND).await;
             assert_calm(&run(client, &source, &scan(5)).await.1);
             assert!(pace(&cluster, victim).await >= 75);
             let (_, job) = run(client, &source, &scan(6)).await;
