@@ -343,3 +343,29 @@ A node now refuses to conclude such a total, and another is asked. A script make
 | `seeds.rs`, since 985bb77 | As strict. The old seeds draw the same clusters and kinds of fault, and their audit now decodes stripes too. Seed 1616 had gone with its expected failure, and must now pass |
 | `a_striped_source_is_relayed_by_its_holders` (b61d564) | It had lost its bound on traffic. `its_holders_relay_it_twice_and_no_more` holds a larger array to the same 2.5 sources, and sends 2.16 |
 | The second decoder, on tripled places (d38b453) | It took any three replicas for three nodes. Each place must now be on exactly one node, or on three different ones |
+
+## Tests that failed by chance
+
+Two fault runs failed on plans about which the reference and the cluster disagreed. Both needed an array that no plan is drawn to make. A plan that is submitted by name can meet
+a newer version with other dimensions, and its operands are then broadcast, so an array with both `t` and `month` comes about. That is rare in a fault run, so a fault-free driver made it the rule:
+it bred outputs of outputs, chose each list of dimensions equally often, and ran plans on arrays that they were not drawn for. It met the failure four times in its first 7,500 plans.
+`test_lineages.py` is a small, seeded form of it.
+
+| Disagreement | Who was wrong |
+|---|---|
+| A reduction by `t.month` that also drops a dimension `month` | The reference, and the manual was silent. 0.3.0 has the same refusal. xarray accepts it, and without the drop gives four cells with two labels |
+| Two `values` combined with each other | The reference refused it |
+| `drop_vars` of the scalar date that an index leaves | The reference refused it |
+| `differentiate` by the coordinate that a look-up by groups adds | The reference refused it. It came up once in over 100,000 plans |
+| Empty periods along a `t` that is first only because others were dropped | The recorder, following the manual. The room to grow goes by the layout, which an output inherits |
+
+No committed cell, label or schema differed.
+
+| Other failure | Cause | Now |
+|---|---|---|
+| `too-thin`, for want of a partly reused backward scan | In 2 of 158 quiet phases the patch was one NaN, and the rerun rightly reused everything. At least 4 of 39 fault runs had only one such scan | The write is of 11 whole days. None of 445 fell short |
+| A wait in `test_disks.py` timed out | With nodes paused at random, in 1 of 48 runs node 0 had stood in for another, and the test waited for copies that had rightly been freed | It first waits for spare copies to go. All 32 such runs passed, 3 of them with spare copies |
+| `local_carries_outlive_two_replicas_...` saw its job end before the fault | Not reproduced. Each look for the job's first bytes went through every file of two large arrays | It looks only in the job's folders |
+
+`test_cluster_backups.py` is right to leave `protection` out of its comparison, since a restore gives copies. But only one restored version was checked for them, on one node. Each compared version now is.
+Leaving out `disk_bytes` did nothing, since a listing has none.

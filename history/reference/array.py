@@ -52,6 +52,8 @@ class Array:
     """The dimensions that selections in the request have cut."""
     scalars: frozenset[str] = frozenset()
     """The labelled dimensions that one index has dropped, so that one label may be left."""
+    parts: dict[str, Cells] = field(default_factory=dict)
+    """The coordinates along `t`, such as `month`, that looking a table up by them has added."""
 
     @property
     def times(self) -> Cells | None:
@@ -120,4 +122,5 @@ def select(array: Array, step: Json) -> Array:
     coords = {dim: labels[box[dim]] for dim, labels in array.coords.items() if dim in dims}
     cells = np.asarray(array.cells[tuple(box.values())])
     scalars = array.scalars.union(array.coords.keys() - coords.keys())
-    return Array(cells, dims, chunks, origin, coords, frozenset(cut), scalars)
+    parts = {name: labels[box["t"]] for name, labels in array.parts.items() if "t" in dims}
+    return Array(cells, dims, chunks, origin, coords, frozenset(cut), scalars, parts)

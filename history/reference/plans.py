@@ -82,7 +82,8 @@ class Plan:
         require(all(dates.same(coords[dim], labels) for dim, labels in pairs), "the labels differ")
         scalars = frozenset(name for array in every for name in array.scalars)
         frame = frames[0] if frames else _joint_frame(every)
-        frame = replace(frame, coords=coords, scalars=scalars)
+        parts = dict(pair for array in every for pair in array.parts.items())
+        frame = replace(frame, coords=coords, scalars=scalars, parts=parts)
         given |= {name: _spread(array, frame) for name, array in arrays.items()}
         return frame, _spread(self.last, frame), given
 
@@ -135,7 +136,8 @@ def _look_up(table: Array, array: Array, by: str) -> Array:
     cells = table.cells.take(np.searchsorted(known, labels), table.axis(name))
     coords = {dim: values for dim, values in table.coords.items() if dim != name}
     dims = ["t" if dim == name else dim for dim in table.dims]
-    return Array(cells, dims, [], [], coords, scalars=table.scalars)
+    parts = {} if name == "t" else {name: labels}
+    return Array(cells, dims, [], [], coords, scalars=table.scalars, parts=parts)
 
 
 def apply(array: Array, step: Json) -> Array:

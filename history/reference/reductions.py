@@ -94,6 +94,7 @@ def _each_axis(array: Array, step: Json, total: _Total) -> Array:
             cells=np.stack(totals, axis),
             dims=[name if other == dim else other for other in array.dims],
             coords=coords | ({name: np.unique(labels)} if dim in groups else {}),
+            parts={} if dim == "t" else array.parts,
         )
         array = array if dim in groups else select(array, {"op": "isel", "ranges": {dim: 0}})
     return array

@@ -123,11 +123,13 @@ def _variance(array: Array, step: Json) -> Cells:
 
 def _gradient(array: Array, step: Json) -> Cells:
     dim, order, unit = step["coord"], step.get("edge_order", 1), step.get("datetime_unit")
-    x = array.positions(dim)
+    is_part = dim in array.parts and dim not in array.dims
+    x = array.parts[dim].astype("float64") if is_part else array.positions(dim)
     require(len(x) > order, "there are too few cells")
     if dim == "t" and dim in array.coords:
         x = (x - x[0]) * _NANOSECONDS["D"] / _NANOSECONDS[unit or "s"]
-    return np.asarray(np.gradient(array.cells, x, axis=array.axis(dim), edge_order=order))
+    axis = array.axis("t" if is_part else dim)
+    return np.asarray(np.gradient(array.cells, x, axis=axis, edge_order=order))
 
 
 def shift(array: Array, step: Json) -> Cells:

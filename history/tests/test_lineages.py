@@ -163,6 +163,14 @@ def test_the_date_that_an_index_leaves_can_be_dropped(breeder: Breeder) -> None:
     assert breeder.checked() == 3
 
 
+@pytest.mark.parametrize("part", ["day", "year", "hour"])
+def test_a_slope_can_be_taken_by_the_groups_of_a_table(breeder: Breeder, part: str) -> None:
+    sea, by = breeder.make(), {"by": f"t.{part}"}
+    anomaly = breeder.make(sea, {"op": "mean"} | by, opening(sea), plus(0) | by)
+    breeder.make(anomaly, without("x"), {"op": "differentiate", "coord": part})
+    assert breeder.checked() == 3
+
+
 def test_dates_that_did_not_always_come_first_are_not_asked_to_grow(breeder: Breeder) -> None:
     sea, daily = breeder.make(), {"op": "max", "by": "t.D"}
     turned = breeder.make(sea, without("x"), opening(sea), without("t"), without("y"), plus(0))
