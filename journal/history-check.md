@@ -364,6 +364,7 @@ No committed cell, label or schema differed.
 | Other failure | Cause | Now |
 |---|---|---|
 | `too-thin`, for want of a partly reused backward scan | In 2 of 158 quiet phases the patch was one NaN, and the rerun rightly reused everything. At least 4 of 39 fault runs had only one such scan | The write is of 11 whole days. None of 445 fell short |
+| `lost`, for a sound output | 4 of 35,559 drawn plans make over 5.9 MB, mostly of empty periods. One of 11 MB was forced into two runs on a busy machine. It has 21,906 bricks, and every `verify` of it was given up at 20 s. Four at once took 14.5 s under less load | An attempt has 10 s more for each whole MiB. The phase's patience is the same |
 | A wait in `test_disks.py` timed out | With nodes paused at random, in 1 of 48 runs node 0 had stood in for another, and the test waited for copies that had rightly been freed | It first waits for spare copies to go. All 32 such runs passed, 3 of them with spare copies |
 | `local_carries_outlive_two_replicas_...` saw its job end before the fault | Not reproduced. Each look for the job's first bytes went through every file of two large arrays | It looks only in the job's folders |
 

@@ -14,6 +14,8 @@ from history.recorder.grower import BACKWARD, FORWARD, SMOOTH, Grower
 
 _Item = TypeVar("_Item")
 _THREADS = 8
+_VERIFY_SECONDS_A_MIB = 10
+"""A rare output has decades of empty hours, and so tens of thousands of tiny bricks."""
 
 
 def run(client: Client, patience: float, files: Path | None = None) -> None:
@@ -41,8 +43,8 @@ def run(client: Client, patience: float, files: Path | None = None) -> None:
 
     def read_version(key: tuple[str, int]) -> None:
         args = {"name": key[0], "version": key[1]}
-        if client.call("cells", args).ok:
-            client.call("verify", args)
+        if (read := client.call("cells", args)).ok:
+            client.call("verify", args, grace=_VERIFY_SECONDS_A_MIB * (len(read.cells) >> 20))
 
     each(_await_repair, [client])
     each(repeat, memory.unsettled.values())

@@ -80,11 +80,16 @@ class Session:
         self.shared = shared
         self.rng = rng
 
-    def call(self, op: str, args: Json, cells: bytes = b"") -> Call:
-        """Repeats a request until its outcome is known, or the phase is over."""
-        while (call := self.attempt(op, args, cells)).unknown and not self.shared.expired():
+    def call(self, op: str, args: Json, cells: bytes = b"", grace: float = 0) -> Call:
+        """Repeats a request until its outcome is known, or the phase is over.
+
+        Each attempt may take `grace` seconds more than is usual.
+        """
+        while True:
+            call = self.attempt(op, args, cells, grace=grace)
+            if not call.unknown or self.shared.expired():
+                return call
             time.sleep(0.1)
-        return call
 
     def await_end(self, job: Json) -> Json:
         """The job once it has ended, or as last seen when the phase is over."""
@@ -103,12 +108,13 @@ class Session:
         hang_up: bool = False,
         among: Sequence[str] = (),
         at: str = "",
+        grace: float = 0,
     ) -> Call:
         """Prefers the nodes `among`. It goes to `at` even if that node is silent."""
         shared, node = self.shared, at or self._pick_node(among)
         method, path, body = _encode(op, args, cells)
         # Under load, impatience is the point: a request that was given up on may still arrive.
-        timeout = args.get("wait", 0) + (20 if shared.quiet else 3)
+        timeout = args.get("wait", 0) + (20 if shared.quiet else 3) + grace
         timeout += _REVOKE_SECONDS if op == "revoke_tokens" else 0
         call = Call(op, args, shared.now(), 0.0, node, shared.quiet, user=shared.user)
         call.cells = cells if op == "upload" else b""
