@@ -173,3 +173,21 @@ Three smaller changes were not timed apart. A row's writer waits for eight sums 
 On `even` the async threads sleep 82,000 times in a cumsum, against 6,000 on `bare`, since a paced link wakes them for about every 37 KB. So they cost more there, where cores are not the limit.
 The final code was timed on `even` only at loads of about 150, where both builds took up to 30 s and more, so those runs show nothing.
 A larger gain needs fewer bytes through TCP, or a cheaper way to send them. Polling only those members of a row that have news was not tried, and could save about 100.
+
+## Against 0.3.0
+
+Cold jobs with copies took twice the CPU of 985bb77 where disks were fast, which [is mended](shared-reading.md#fast-disks). Nothing more was gained with parity.
+
+One profile of a cumsum with parity, on 12 nodes and eight cores, had 6.8 s a GiB in the nodes' first job, of which fresh pages were 1.9. Their third job, with no memory given back meanwhile, had 4.8 and 0.2.
+Of those 4.8 s, sending and receiving took 0.75, AES 0.30, the codec and the kernel 0.68, and reading 0.32. No function of the engine took more than 0.01.
+
+These were switches in one build, tried at loads of 70 to 120. None was kept.
+
+| Idea | Finding |
+|---|---|
+| A holder's window of four stretches | 22 MiB less at the peak. An ffill on `bare` took 5.0 and 6.4 s a GiB, against 6.9 and 5.5 |
+| Write buffers of 768 KiB | 27 MiB less, and 5.1 and 7.1 s |
+| A relay that always reads directly | 5.1 and 6.7 s. Its source would never be cached |
+| Those three together | 5.3 and 6.8 s. In three later jobs on the same nodes, a cumsum took 2.7 to 3.0 CPU seconds against 3.3 to 3.6, mostly in the system. It is worth a trial on a quiet machine |
+| No huge pages, again | 4.8 CPU seconds against 7.3 in the first job, but 4.7 and 4.3 against 4.0 and 3.8 in the next two |
+| Smoothing with each row widened once, in Rust and in the cache | 7.1 GB/s against 7.5, so the gain in C did not carry over. A reciprocal with a correction gave 7.4, and widening from memory 6.0 |

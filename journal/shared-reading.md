@@ -14,7 +14,7 @@ So a brick's stretches are now dealt out among its voters, and each is the refer
 Spare time on the disk goes first to stretches that nobody has claimed, then to the node's own third of later bricks, and only then to a second reading. The link likewise takes early what later passes will need.
 A stretch is 1 MiB of cells, so it has the same name however each copy is compressed, and a node that has no copy can name it.
 
-**One rule says when to share:** while the cores have been less than nine tenths as busy as the disk, over the last 0.2 s, or a disk of under 100 MB/s has been busy for 60% of that time. It is applied at every read. A brick that is cached, a small job and a lone copy never come to the agenda.
+**One rule says when to share:** while the cores have been less than nine tenths as busy as the disk, over the last 0.2 s and [with the cost of sharing counted](#fast-disks), or a disk of under 100 MB/s has been busy for 60% of that time. It is applied at every read. A brick that is cached, a small job and a lone copy never come to the agenda.
 
 **Memory.** Early stretches have budgets of 3/32 of `--memory`. The shelf takes an eighth for each of up to three runs, but past a sixteenth only what no budget has handed out.
 A node's peak was 200 to 335 MiB of 512 in one scan, and 472 and 537 with four jobs.
@@ -105,6 +105,43 @@ Now the rate counts real bytes, and reading is cheap only once the cores have be
 
 With that and [fewer false verdicts](slow-nodes.md#false-verdicts-on-a-busy-machine), in one run each, a cummax with four times the bytes on each of five nodes took **1.66** limits, read 1.54 sources, and had no substitute.
 A mean took 6.37 s, or 1.98 of its own limit, beside a cummax's 6.61 s. Dealing out a mean's stretches like an output's, in the order of the bricks, gained nothing: 6.68 s against 6.54, before the mend.
+
+## Fast disks
+
+**Problem.** On one-core nodes with a fast disk, cold jobs took up to twice the CPU of 0.3.0 (985bb77), and most took longer. The nodes shared one to two sources.
+The rule counted only turns on the computing threads, but sharing works on the others: of a cumsum's 4.1 CPU seconds, the async thread took 1.8 and the reading threads 0.9.
+
+These runs had five nodes, each bound to a core, on one real disk that read about 2.5 GB/s, and 576 MiB of `ocean` cells. The builds took turns, five times each, and an eighth of each first output was exact.
+Other work kept the machine's load between 60 and 150, and shared the disk. The rows are from different sittings, so each gives its medians as multiples of 0.3.0's in the same one.
+
+| Change, each on top of the last | cumsum: time, CPU | cummax | smooth |
+|---|---|---|---|
+| None | 1.32, 2.0 | 1.15, 2.1 | 1.29, 1.6 |
+| Each 350 to 400 MB/s at the disk counts as a busy core | 1.30, 1.3 | 1.54, 1.5 | 1.41, 1.4 |
+| Passes are *dismissed* from the agenda, and read for themselves | 1.20, 1.4 | 1.32, 1.3 | 1.59, 1.3 |
+| For comparison, dismissing them almost at once | 1.00, 1.0 | 1.05, 1.1 | 1.32, 1.2 |
+
+**Not sharing was not enough.** Nodes that sent next to nothing were still slow, if they had spent the start of the job on the agenda. So a node now remembers the rate that its disk has reached, and the next job starts as the last one ended.
+Only dismissed passes set that rate, and it fades as they read. A disk that was never fast is thus never trusted, and one that has become slow loses the sharing of the passes that had been prepared.
+The agenda no longer preloads anything.
+
+A smoothing was then still slower, at 2.49 s against 1.97 on a `lab` shape. A trace showed reads trickling on to its end, with the cores half idle. Bricks of under 4 MiB were not preloaded, so each probably held a core while its first read waited behind the writes.
+In 0.3.0 the pass for the halos had loaded them all. The least size is now 256 KiB, and the kernel may read ahead in a rim's file. Those two were timed only together.
+
+| Seconds (CPU seconds), as medians of five | 0.3.0 | b2ca3127 | With all of these |
+|---|---|---|---|
+| `lab` shape, 938 MiB: cumsum | 1.28 (3.4) | 1.42 (4.9) | 1.27 (2.8) |
+| smooth | 1.25 (3.2) | 1.62 (4.9) | 1.25 (2.7) |
+| `wide` shape, 576 MiB: cumsum | 0.58 (1.2) | 0.85 (2.5) | 0.64 (1.1) |
+| ffill | 0.77 (1.1) | 0.72 (2.2) | 0.71 (1.0) |
+| cummax | 0.51 (0.8) | 0.59 (1.9) | **0.61** (1.0) |
+| smooth | 1.22 (2.0) | 2.09 (3.2) | **1.62** (2.0) |
+
+The last build had no link-time optimisation. Its worst runs were 1.49, 1.45, 0.91, 1.43, 0.90 and 3.30 s, and those of 0.3.0 were 1.50, 1.48, 0.99, 1.23, 0.59 and 1.30.
+So the CPU is back to 0.3.0's, but **the time is shown to be so only on the `lab` shape.** A node's first cold job still starts by sharing.
+On the rig's `even`, one run of each in turn with b2ca3127 took 1.29 limits against 1.27 for a cumsum, 1.83 against 1.86 for a cummax, and 1.50 against 1.46 for a smoothing, and sent the same bytes.
+
+The 350 MB/s is from this machine, where a node that shared on one core moved 240 to 330. The rule takes each of `--threads` for a core, so nodes that have fewer real ones share too much.
 
 ## What to do next
 
