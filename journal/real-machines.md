@@ -70,6 +70,20 @@ On 499, all nodes began to read within 0.13 s, with no error and no election. Th
 In a heavier check the next leader used 25%, against 15%. **The leader did change once with no fault,** as the cummax began.
 The leader and one more machine were then destroyed during a cumsum, which committed after 25 s. The 28% of it that was compared was exact.
 
+## The tail, on 100
+
+With even keepers (b2ca3127), two runs of each job on 100 fresh VMs took 11.1 and 11.5 s for a cumsum, 21.6 and 10.5 for an ffill, and 16.6 and 13.6 for a smoothing. Their answers were not checked.
+
+**The late nodes are out of CPU.** The median node's one core was 70% to 80% busy in a scan, and 85% to 99% in a smoothing, counting its tunnels. The late ones' were at 100%, of which their hosts took 20% to 25%.
+They fall behind in their writes, which they finish two to four seconds after the rest. That is too little to be worth a substitute, so only less CPU a byte, or a second core, would shorten it.
+
+Two of the six runs had other causes, which are mended.
+
+- The slow ffill [got copies by mistake](parity-choice.md#the-rule).
+- In the second cumsum, one node was silent for about a second, and its stripe dissolved. Among hundreds of nodes and in a job of minutes, such a pause is to be expected, and the wait for it was a fixed 0.8 s and a millisecond for each node.
+  In the simulator, a pause of 3 s made a job of 144 s take **192 s,** with 20 substitutes. A stage now waits for a tenth of the time that it has run, up to 4 s, and that job takes **144 s,** with none.
+  A job of under eight seconds is unchanged, and so is the finding of a killed process, which refuses its calls.
+
 ## The catalog, on 100
 
 All 100 nodes began to read within 0.6 s of each other, and went on for 15 s. There was no error and no election. The leader's process used 20% of its core and had 106 sockets,

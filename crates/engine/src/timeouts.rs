@@ -40,6 +40,12 @@ pub const fn worker_silence(workers: usize) -> Duration {
     millis(800 + workers as u64)
 }
 
+/// The silence that is waited out in a stage that has run this long. Substitutes would do a worker's
+/// share again, so the more it has done, the more a pause is worth waiting for.
+pub fn earned_silence(elapsed: Duration) -> Duration {
+    (elapsed / 10).min(CALL_SILENCE - PING_AGAIN_AFTER)
+}
+
 // A peer that answers pings may still be *slow*. A stage's coordinator finds that out by comparing
 // its nodes. The waits below are for what it cannot see. After one, another peer is asked as well.
 

@@ -69,7 +69,7 @@ struct Polling<'a> {
     polls: BTreeMap<NodeId, Poll>,
     /// One for each fan-out group that has assignments open.
     in_flight: FuturesUnordered<BoxFuture<'static, Vec<Answer>>>,
-    /// How long a worker may be silent before it counts as down.
+    /// How long a worker may be silent before it counts as down, early in the stage.
     max_silence: Duration,
     /// The nodes that all workers have been told are slow.
     slow: BTreeSet<NodeId>,
@@ -323,7 +323,8 @@ impl Polling<'_> {
         }
         let needs_spec = assignments.iter().any(|(_, assignment)| assignment.setup.is_some());
         let spec = if needs_spec { self.spec.clone() } else { Bytes::new() };
-        let call = Forward { spec, assignments, max_silence: self.max_silence };
+        let max_silence = self.max_silence.max(timeouts::earned_silence(self.started.elapsed()));
+        let call = Forward { spec, assignments, max_silence };
         let fan_out = FanOut::new(self.driver.local.clone());
         let account = self.driver.costs.account.clone();
         let exchange = async move {

@@ -190,6 +190,27 @@ fn a_short_stall_early_in_a_job_gets_no_substitute() {
     });
 }
 
+#[test]
+fn a_brief_pause_in_a_long_job_dissolves_no_stripe() {
+    let mut setup = setup(10 * DISK_TIME);
+    setup.settings.striping = Striping::Always;
+    let cluster = Cluster::new(setup);
+    play(&cluster, async |client, _| {
+        let job = client.derive(&upload(client).await, &cumsum(), "b").await.unwrap();
+        let mut spared = voters(&cluster).await;
+        spared.push(crate::endings::coordinator(&cluster, &job));
+        let victim = (0..).find(|node| !spared.contains(node)).unwrap();
+        cluster.sleep(45 * SECOND).await;
+        cluster.pause(victim, true);
+        cluster.sleep(3 * SECOND).await;
+        cluster.pause(victim, false);
+        let (_, job) = committed(client, job).await;
+        cluster.machines.iter().for_each(|machine| machine.set_disk_time(Duration::ZERO));
+        assert!(job.ended_ms.unwrap() - job.submitted_ms > 50_000);
+        assert_eq!(job.stats.counts["stand_ins"], 0);
+    });
+}
+
 /// Has every disk slow down or hang now and then, as those do that share one overloaded store.
 async fn jam(cluster: &Cluster, seed: u64) {
     let jam_one = async |node: usize| {
