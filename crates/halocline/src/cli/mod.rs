@@ -152,7 +152,7 @@ enum Command {
     Ca,
     /// Print a link that opens the dashboard as you. It only reads, and ends when its node stops
     Dashboard,
-    /// Time whole-array jobs against the disks' floor, and check their answers
+    /// Time whole-array jobs against the disks' limit, and check their answers
     Bench(bench::Arguments),
     /// Print the script that completes these commands in a shell
     Completions {
