@@ -141,6 +141,8 @@ Milliseconds for ten one-brick jobs a second on the rig's `even`, in two runs of
 
 ## What to do next
 
+[Later work](sick-stripes.md) built the second of these, and most of the fourth and the sixth.
+
 1. **Read less beside a slow node.** A substitute borrows from a replica's disk, and should share its reading. Why the others also share less is not known. Move a slow node's queued votes a few at a time, too.
 2. **Cancel the loser of a race for a shard.** A worker has no way to stop one task. In one trace, a slow keeper of a dissolved stripe went on to take all 285 MB of its source.
 3. **Leave a slow node the shards that it can finish.** That needs the same. Twelve shards over eleven nodes give one of them two, which alone is 1.17 times the healthy time.
