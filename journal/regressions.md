@@ -44,3 +44,27 @@ With `--memory` at 512 MiB and the script's cap at 24 GiB, these were the nodes'
 | 0.3.0 | 2.9 to 3.9 |
 | e84b099 | 3.2 to 3.7 |
 | e84b099, with a number in place of the operand | 1.0 to 1.1 |
+
+## After shared reading, parity and several disks
+
+The scripts were run again on b2ca3127, with a load of 60 to 120 on 32 cores. **One bug has partly come back, and is not fixed.**
+All 31 scripts for the faults of 0.3.0 passed.
+
+| Outcome | Scripts |
+|---|---|
+| Passed unchanged | 132 |
+| Passed with a set-up from the table above | 12 |
+| Failed on refusals that are meant, as before | 2 |
+| Failed on memory | 1 |
+| Gave no verdict in two runs, since its faulty voter was never elected | 1 |
+| Not run, since its catalog needs 15 GB of disk | 1 |
+
+One of the 132 needed a second run, because its set-up could not delete the folder of a running node.
+
+The memory script takes a rolling mean of 16,384 steps on five nodes with `--memory 512MiB`, and allows each a peak of 612 MiB. The original bug gave about 700.
+The builds took turns, after a first run of b2ca3127 had given 618. The cause was not looked for.
+
+| Build | The highest peak in each run, in MiB |
+|---|---|
+| 0.3.0 | 605, 608, 608 |
+| b2ca3127 | 657, 665, 653 |
