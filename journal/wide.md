@@ -170,3 +170,28 @@ the nodes' cores. The depth case was not finished on the later commit, whose exc
 | 200 MB chunks: cumsum lon | 1358 → 1395 |
 | 50 levels: cumsum time | 1783 → not run |
 | 50 levels: cumsum depth | 115 → not run |
+
+## Every operation on awkward shapes
+
+`benchmarks/shapes.py` ran 31 operations along each axis of 14 arrays of eight million noisy cells, on one node with one copy, at b2ca3127.
+It compared some whole lines of each answer with xarray, NumPy or Bottleneck, and found none wrong. Nothing was made faster as a result.
+
+Figures are the node's nanoseconds of CPU for a cell, for 0.3.0 and then b2ca3127. **Each is one run on an overloaded machine, and the builds did not take turns.**
+A `put` of one size took from 8 to 52, so only large gaps mean anything.
+
+| Array, and axis | cummax | std | Rolling mean of 3 | Wide rolling max | median | Stride of 10 |
+|---|---|---|---|---|---|---|
+| 123 x 180 x 360, time | 3 → 3 | 13 → 4 | 4 → 4 | 5 → 6 | 13 | 2 |
+| The same in chunks of 2 x 3 x 3, lat | 7 → 6 | 14 → 6 | 8 → 8 | 11 → 36 | 12 | 2 |
+| Five dimensions, an axis of 5 | 10 → 9 | 21 → 8 | 10 → 9 | 12 → 9 | 24 | 2 |
+| One series | 7 → 8 | 12 → 9 | 14 → 15 | 23 → 16 | 9 | 103 |
+| 2,666 x 1,000 x 3, the second | 13 → 20 | 13 → 9 | 12 → 18 | 23 → 102 | 17 | 6 |
+| The same, the last | 8 → 16 | 29 → 64 | 9 → 14 | 12 → 12 | 36 | 7 |
+| int8, time | 2 → 3 | 7 → 4 | 4 → 5 | 4 → 7 | 16 | 2 |
+
+These are the leads that it leaves:
+
+- A stride or a `take` along one long series costs 76 to 112, where a stride on a grid mostly costs 2 to 6.
+- A window of half an axis other than time may be slower than in 0.3.0. That needs runs in turn.
+- `coarsen` of int8 costs up to 42, against 4 to 14 for float32.
+- Along eight million cells, `interpolate_na`, `coarsen`, `integrate`, `differentiate`, `roll`, `pad`, `interp` and a reversal are refused for the plan's limit of 4 MiB.
