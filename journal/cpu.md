@@ -191,3 +191,14 @@ These were switches in one build, tried at loads of 70 to 120. None was kept.
 | Those three together | 5.3 and 6.8 s. In three later jobs on the same nodes, a cumsum took 2.7 to 3.0 CPU seconds against 3.3 to 3.6, mostly in the system. It is worth a trial on a quiet machine |
 | No huge pages, again | 4.8 CPU seconds against 7.3 in the first job, but 4.7 and 4.3 against 4.0 and 3.8 in the next two |
 | Smoothing with each row widened once, in Rust and in the cache | 7.1 GB/s against 7.5, so the gain in C did not carry over. A reciprocal with a correction gave 7.4, and widening from memory 6.0 |
+
+**Cached jobs.** Five local nodes on eight cores took turns with 985bb77, on 1 GiB of a `wide` shape. At b2ca3127 a cumsum was 12% slower, by the medians of eleven runs, and in one sitting an ffill took 1.17 s against 0.81.
+The likely cause is that a job's own write to the catalog had the voters write in short pieces, which 05b4f963 ended. That was not timed by itself.
+These are medians of five at 6f44eddc, without link-time optimisation and at a load of over 200, with the worst run in brackets.
+
+| Seconds | cumsum | ffill | cummax | smooth |
+|---|---|---|---|---|
+| 985bb77 | 0.78 (0.83) | 0.96 (1.15) | 0.27 (0.40) | 0.88 (1.03) |
+| 6f44eddc | 0.71 (0.79) | 1.00 (1.37) | 0.30 (0.37) | 0.77 (0.88) |
+
+In a slightly earlier build, tiny jobs through the command line took 38.3 and 49.2 ms against 39.3 and 49.2, as medians of 200 in two sittings.
