@@ -18,7 +18,7 @@ A job that follows at once also reads and writes a fifth of a source more, proba
 The run of 22.7 s made copies and hardly shared its reading. Why is not known. The changes below were timed apart only where that is said.
 
 **The job that first meets a slow disk has no clean figure.** Beside compilers, with a disk at a tenth, it took 12.0 15.4 14.6 before and 19.1 14.0 20.7 after, and then 20.1 20.7 22.4 and 16.3 27.5 26.0.
-It reads about 1.25 sources in place of 1.37, but the debug build needs a third more CPU, which was the limit there.
+The debug build needs a third more CPU, which was probably the limit there. As the load fell, it took 15.3 14.0 11.9 before and 11.6 11.9 11.4 after, and read 1.19 sources in place of 1.38.
 
 ## Stopping the loser
 
