@@ -2,7 +2,6 @@
 
 import io
 import os
-import sys
 import threading
 from collections.abc import Sequence
 from contextlib import AbstractContextManager
@@ -10,6 +9,7 @@ from typing import Any
 
 import numpy as np
 
+from ._imported import imported
 from .errors import Invalid
 
 #: One lock for each process, since a library such as NetCDF's is unsafe even on different files.
@@ -40,7 +40,7 @@ class Slicer:
 
     def __init__(self, cells: Any) -> None:
         self._cells = cells
-        dask = sys.modules.get("dask")
+        dask = imported("dask")
         self._is_dask = bool(dask and dask.is_dask_collection(cells))
         self._is_safe = _has_safe_graph(cells) if self._is_dask else _is_thread_safe(cells)
         scheduler = dask.config.get("scheduler", None) if dask and self._is_dask else None

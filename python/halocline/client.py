@@ -4,7 +4,6 @@ import json
 import os
 import random
 import re
-import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
@@ -15,6 +14,7 @@ from ._append import Key, Region, aligned, edit, key_labels, placing
 from ._builder import names
 from ._datasets import import_dataset, put_dataset
 from ._files import start_import
+from ._imported import imported
 from ._records import is_record, read_record
 from ._session import Json, Session, request_id, route
 from ._space import Space, Ttl, trusting, ttl_text
@@ -190,7 +190,7 @@ class Client(AccessCalls, Space):
             raise Invalid("a set has no order; give dims and chunks in the order of the axes")
         dims = None if dims is None else names(dims)
         values = values.to_xarray() if isinstance(values, Dataset) else values
-        if (xarray := sys.modules.get("xarray")) and isinstance(values, xarray.Dataset):
+        if (xarray := imported("xarray")) and isinstance(values, xarray.Dataset):
             options: Json = {"dims": dims, "chunks": chunks, "append_dim": append_dim, "ttl": ttl}
             options |= {"region": region, "valid_range": valid_range, "assume_same": assume_same}
             options |= {"key": key, "overwrite": overwrite}
@@ -201,7 +201,7 @@ class Client(AccessCalls, Space):
             raise Invalid("put takes cells; for a file, use xarray or `halocline import`")
         # A stored array's name is not that of its variable.
         values = values._labelled().rename(None) if isinstance(values, Plan) else values
-        xarray = sys.modules.get("xarray")
+        xarray = imported("xarray")
         if xarray and isinstance(values, xarray.DataArray | xarray.Variable):
             from ._labels import labelled, source_of  # noqa: PLC0415 - xarray is slow to import.
 
