@@ -415,7 +415,7 @@ def test_a_dead_node_and_an_open_upload_are_called_so(page: Page, cluster: Clust
     job = api.ok("POST", "/v1/uploads", {"request_id": fresh(), "output": fresh(), **cells})["job"]
     page.route("**/v1/status", with_a_dead_node)
     visit(page, cluster)
-    expect(page.locator(".tile.warn")).to_contain_text("1 node dead")
+    expect(page.locator(".tile.warn", has_text="Cluster")).to_contain_text("1 node dead")
     expect(card(page, "Running")).to_contain_text("waiting for its cells")
     api.ok("POST", f"/v1/jobs/{job['id']}/cancel")
     page.unroute_all(behavior="ignoreErrors")
