@@ -1,6 +1,6 @@
 //! A stencil's way through a brick: each tile is computed from the tiles and halos around it.
 
-use halocline_core::{DType, Operator, Region, Result, Stencil, StencilKind};
+use halocline_core::{DType, Operator, Region, Result, Stencil, StencilKind, Tiling, Window};
 use halocline_kernels::Scratch;
 
 use crate::{Buffer, Tile};
@@ -8,14 +8,60 @@ use crate::{Buffer, Tile};
 /// Cells of another brick that a stencil's windows reach.
 pub struct Halo {
     region: Region,
-    decode: Box<dyn FnOnce() -> Result<Buffer> + Send>,
+    encoded: Encoded,
+    decoded: Vec<(Region, Buffer)>,
+}
+
+type DecodeSlice = Box<dyn Fn(usize, &mut Buffer) -> Result<()> + Send>;
+
+enum Encoded {
+    /// None once it has been decoded.
+    Whole(Option<Box<dyn FnOnce() -> Result<Buffer> + Send>>),
+    Slices(Tiling, DecodeSlice),
 }
 
 impl Halo {
     /// `decode` gives the region's cells. It is called when a tile first needs them, so a halo
     /// stays compressed until then.
     pub fn new(region: Region, decode: impl FnOnce() -> Result<Buffer> + Send + 'static) -> Self {
-        Self { region, decode: Box::new(decode) }
+        Self { region, encoded: Encoded::Whole(Some(Box::new(decode))), decoded: Vec::new() }
+    }
+
+    /// A halo that is cut along the layout's tiles. `decode` gives the slice at some place among the
+    /// tiling's positions. Only the slices that one tile needs are decoded at a time.
+    pub fn in_slices(
+        tiling: Tiling,
+        decode: impl Fn(usize, &mut Buffer) -> Result<()> + Send + 'static,
+    ) -> Self {
+        let region = tiling.region.clone();
+        Self { region, encoded: Encoded::Slices(tiling, Box::new(decode)), decoded: Vec::new() }
+    }
+
+    /// Decodes at least what a window has of it.
+    fn decode_for(&mut self, window: &Window, spare: &mut Vec<Buffer>) -> Result<()> {
+        let Self { region, encoded, decoded } = self;
+        let is_needed = |cells: &Region| window.parts.iter().any(|(part, _)| part.meets(cells));
+        match encoded {
+            Encoded::Whole(decode) => {
+                if let Some(decode) = decode.take_if(|_| is_needed(region)) {
+                    decoded.push((region.clone(), decode()?));
+                }
+            }
+            Encoded::Slices(tiling, decode) => {
+                let passed = decoded.extract_if(.., |(slice, _)| !is_needed(slice));
+                spare.extend(passed.map(|(_, cells)| cells));
+                let needed = window.parts.iter().filter_map(|(part, _)| part.intersect(region));
+                for position in needed.flat_map(|cells| tiling.touching(&cells).points()) {
+                    let slice = tiling.tile(&position);
+                    if decoded.iter().all(|(other, _)| *other != slice) {
+                        let mut cells = spare.pop().unwrap_or_default();
+                        decode(tiling.positions().place(&position) as usize, &mut cells)?;
+                        decoded.push((slice, cells));
+                    }
+                }
+            }
+        }
+        Ok(())
     }
 }
 
@@ -23,30 +69,28 @@ impl Halo {
 pub struct Windows {
     stencil: Stencil,
     input: DType,
-    /// The halos that no tile has needed yet.
-    waiting: Vec<Halo>,
-    decoded: Vec<(Region, Buffer)>,
+    halos: Vec<Halo>,
+    spare: Vec<Buffer>,
     scratch: Scratch,
 }
 
 impl Windows {
     pub fn new(stencil: Stencil, input: DType, halos: Vec<Halo>) -> Self {
-        Self { stencil, input, waiting: halos, decoded: Vec::new(), scratch: Scratch::default() }
+        Self { stencil, input, halos, spare: Vec::new(), scratch: Scratch::default() }
     }
 
     pub fn make(&mut self, operator: &Operator, inputs: &[&Tile], output: &mut Tile) -> Result<()> {
-        let Self { stencil, input, waiting, decoded, scratch } = self;
+        let Self { stencil, input, halos, spare, scratch } = self;
         let window = stencil.window(&operator.domain, &output.region);
-        let is_needed = |halo: &mut Halo| window.parts.iter().any(|(it, _)| it.meets(&halo.region));
-        for Halo { region, decode } in waiting.extract_if(.., is_needed) {
-            let cells = decode()?;
+        halos.iter_mut().try_for_each(|halo| halo.decode_for(&window, spare))?;
+        let decoded = halos.iter().flat_map(|halo| &halo.decoded);
+        for (region, cells) in decoded.clone() {
             assert_eq!(cells.len(), region.cells() as usize * input.size(), "a halo fills its box");
-            decoded.push((region, cells));
         }
         let mut boxes = Vec::new();
         for (part, offset) in &window.parts {
             let tiles = inputs.iter().map(|tile| (&tile.region, &tile.cells));
-            let all = tiles.chain(decoded.iter().map(|(region, cells)| (region, cells)));
+            let all = tiles.chain(decoded.clone().map(|(region, cells)| (region, cells)));
             let within = all.filter(|(region, _)| region.meets(part));
             boxes.extend(within.map(|(region, cells)| (region.plus(offset), &cells[..])));
         }

@@ -92,10 +92,19 @@ fn a_scan_that_resumes_from_a_checkpoint_reads_only_the_slabs_after_it() {
 fn a_stencil_takes_the_cells_of_other_bricks_from_its_halos() {
     let source = Source::new(MANY_BRICKS);
     let bricks = source.bricks();
-    for brick in &bricks[..4] {
+    for (brick, is_sliced) in bricks[..4].iter().flat_map(|it| [(it, false), (it, true)]) {
         let window = smooth().window(&source.region, brick).outer;
         let shares = bricks.iter().filter(|&it| it != brick).filter_map(|it| it.intersect(&window));
         let halo = |share: Region| {
+            if is_sliced {
+                let tiling = source.layout.tiling(&share);
+                let slices = tiling.positions().points().map(|it| source.part(&tiling.tile(&it)));
+                let slices = Vec::from_iter(slices);
+                return Halo::in_slices(tiling, move |place, cells| {
+                    cells.reset(slices[place].len()).copy_from_slice(&slices[place]);
+                    Ok(())
+                });
+            }
             let cells = source.part(&share);
             Halo::new(share, move || Ok(cells))
         };

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use halocline_core::{Action, BrickId, DType, Region, Result, Scan};
+use halocline_core::{Action, BrickId, DType, Layout, Region, Result, Scan};
 use halocline_pass::{Builder, Demand, FinishedScan, Goal, Input, Pass, ScanStart};
 
 use super::{
@@ -180,15 +180,27 @@ impl Launch<'_> {
             let times = HaloTimes::between(&demand.window_times);
             halos = stencil.halos(self.brick, &demand.cells, times).await?;
         }
-        let dtype = self.exchange.plan.formula().input_of(operator).dtype;
-        Ok(halos.into_iter().map(|halo| for_pass(halo, dtype)).collect())
+        let plan = &self.exchange.plan;
+        let dtype = plan.formula().input_of(operator).dtype;
+        Ok(halos.into_iter().map(|halo| for_pass(halo, plan.layout(), dtype)).collect())
     }
 }
 
-fn for_pass(Halo { region, cells, .. }: Halo, dtype: DType) -> halocline_pass::Halo {
-    let cells = cells.expect("a halo lies within the times that its window reaches");
-    halocline_pass::Halo::new(region.clone(), move || match cells {
-        HaloCells::Plain(cells) => Ok(cells),
-        HaloCells::Encoded(boxes) => assemble(&boxes, &region, dtype),
-    })
+fn for_pass(
+    Halo { region, cells, .. }: Halo,
+    layout: &Layout,
+    dtype: DType,
+) -> halocline_pass::Halo {
+    let boxes = match cells.expect("a halo lies within the times that its window reaches") {
+        HaloCells::Plain(cells) => return halocline_pass::Halo::new(region, || Ok(cells)),
+        HaloCells::Encoded(boxes) => boxes,
+    };
+    let tiling = layout.tiling(&region);
+    let slices = tiling.positions().points().map(|position| tiling.tile(&position));
+    if boxes.len() > 1 && slices.eq(boxes.iter().map(|it| it.region.clone())) {
+        return halocline_pass::Halo::in_slices(tiling, move |place, cells| {
+            boxes[place].cells.unpack(dtype, &boxes[place].region, cells)
+        });
+    }
+    halocline_pass::Halo::new(region.clone(), move || assemble(&boxes, &region, dtype))
 }
