@@ -19,3 +19,13 @@ def test_a_long_grouped_reduction_stays_within_the_memory_limit(tmp_path: Path) 
         assert peak_mib(cluster) <= 512 + 100
         expected = source.to_xarray().astype(float).groupby("time.dayofyear").std()
         np.testing.assert_allclose(spread.to_xarray(), expected, rtol=1e-5)
+
+
+def test_a_smoothing_and_a_scan_with_parity_stay_within_the_memory_limit(tmp_path: Path) -> None:
+    flags = ["--threads", 2, "--memory", "64MiB", "--brick-bytes", "16MiB"]
+    with started(tmp_path / "cluster", *flags, nodes=6) as cluster:
+        shape = {"time": 256, "depth": 24, "lat": 120, "lon": 200}
+        source = halocline.connect(cluster.dir).generate("a", shape, (8, 24, 120, 200))
+        for name, plan in [("b", source.smooth(("lat", "lon"))), ("c", source.cumsum("time"))]:
+            assert plan.submit(name, protect="parity").result(timeout=600).protection == "parity"
+            assert peak_mib(cluster) <= 64 + 100

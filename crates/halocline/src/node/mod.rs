@@ -129,6 +129,7 @@ async fn serve(options: &Options, threads: usize, started: &OnceCell<Catalog>) -
     let locations = options.settings.locations.as_deref().map(Locations::load).transpose()?;
     let gateway = Gateway::new(&locations.unwrap_or_default(), threads)?;
     tokio::spawn(folders.scrub(engine.scrub_interval));
+    let memory_bytes = engine.memory_bytes;
     let engine = Engine::start(platform, Arc::new(gateway.clone()), catalog, engine).await?;
     let clients = transport.serve(socket, Arc::new(engine.clone()));
     let (dir, simd) = (
@@ -136,7 +137,7 @@ async fn serve(options: &Options, threads: usize, started: &OnceCell<Catalog>) -
         halocline_kernels::Width::current(),
     );
     tracing::info!(release = version(), listen = options.listen, %dir, threads, ?simd, "node started");
-    tokio::spawn(idle::watch(engine.clone()));
+    tokio::spawn(idle::watch(engine.clone(), memory_bytes));
     let catalog = started.get_or_init(|| engine.catalog().clone());
     let rate = options.settings.request_rate.unwrap_or(limits::REQUEST_RATE);
     tokio::select! {
