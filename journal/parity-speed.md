@@ -106,4 +106,4 @@ A holder's window grows past four stretches only while some of `--memory` is unr
 Their budgets still come on top of the others, which already add up to more than the whole.
 
 With 512 MiB, the largest process peaked at about 280 MiB in a cumsum and 430 in a smoothing. At four times the size, before the windows gave way and with only the first change above,
-a smoothing took 1.33 limits and **peaked at 613 MiB**. With copies it took 2.03, and 460 MiB. That size has not been run since.
+a smoothing took 1.33 limits and **peaked at 613 MiB**. With copies it took 2.03, and 460 MiB. Much of such a peak is [what the allocator keeps](memory.md).

@@ -94,7 +94,7 @@ That probably explains the 24.4 and the 30.9 too.
 2. **Record in the keeper's file that a rim has won three votes.** It would then need no witness again. That spares the pass while a replica is down, and spares two borrowings if only one node has the brick.
 3. **Two passes** took 28.8 s and 4.6 readings with `--sharing always`, and wrote 0.47 outputs of boundaries to the disk. A rim two cells wide would fit the 12% on bricks wider than 25 cells.
 4. **Hashes alone for outputs.** A first smoothing would then read once more on the keeper, and send nothing for it. That is calculated to gain only on `thin` and `half`.
-5. **CPU.** In a profile of a smoothing with rims, 16% was copying from the page cache, 15% the kernel, and 13% clearing fresh pages. A pass decodes each halo whole, where it could decode one slice for each tile.
+5. **CPU.** In a profile of a smoothing with rims, 16% was copying from the page cache, 15% the kernel, and 13% clearing fresh pages. A pass then decoded each halo whole, and now decodes [one slice for each tile](memory.md#halos-in-slices).
 6. **A slow node is passed over as a keeper and as a witness,** although its stored answer costs far less than the reading that replaces it.
 7. A rim is sized for three copies. Beside fewer, as with parity, it is a larger share of the disks.
 
