@@ -24,6 +24,8 @@ A busy node answers from its last quiet test. If it has had none, or a test fail
 
 On 100 machines whose capped disks allow a burst, 14 of 42 tests gave nothing or a link of 0 MB/s, because the write was over before a second reply had come. Two such zeros outvoted
 one sound test, and an ffill took 21.6 s with copies, against 10.5 s with parity. A test now needs six replies, and a node tries up to three times, by when the burst is spent.
+On 12 machines, one job in nine then still got copies, and took 19.9 s against 11.3, since bursts had taken part of most tests. So a first test that finds the link too slow is also repeated.
+That is calculated to cost under 1% of a job where the links really are slow.
 
 All times below are single runs of an unoptimised build of 30ff12f, while other work kept the machine's load near 100. The first job of a new cluster, a cumsum, chose as follows.
 

@@ -19,20 +19,21 @@ const WRITES: u64 = 3;
 const FETCHES: u64 = 16;
 /// Fewer replies than this say nothing about the link.
 const LEAST_ARRIVALS: usize = 6;
-/// A disk that has been idle may take a whole test in one burst. The next finds its usual rate.
+/// A disk that has been idle may take much of a test in one burst. The next finds its usual rate.
 const TRIES: usize = 3;
 
 impl Probe {
     /// Other work takes an unknown part of the link, so a busy node answers from its last quiet test.
     /// If it has had none, its link seems slower than it is.
     pub(crate) async fn rates_here(&self, GetRates { from, bytes }: GetRates) -> Result<Rates> {
-        for _ in 0..TRIES {
+        for tried in 0..TRIES {
             let (found, was_quiet) = self.try_rates(&from, bytes).await?;
             let mut undisturbed = self.undisturbed.lock();
             if was_quiet {
                 *undisturbed = found;
             }
-            if let Some(rates) = undisturbed.or(found) {
+            let may_be_burst = |rates: &Rates| tried == 0 && was_quiet && rates.has_slow_link();
+            if let Some(rates) = undisturbed.or(found).filter(|it| !may_be_burst(it)) {
                 return Ok(rates);
             }
         }

@@ -44,3 +44,10 @@ pub struct Rates {
     pub link: u64,
     pub cores: u64,
 }
+
+impl Rates {
+    /// Whether the link is too slow for parity, beside this disk.
+    pub fn has_slow_link(&self) -> bool {
+        self.link < self.disk / 3 * 2
+    }
+}

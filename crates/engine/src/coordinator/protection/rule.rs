@@ -69,12 +69,12 @@ impl Demand {
         }
     }
 
-    pub fn choose(&self, Rates { disk, link, cores }: Rates) -> Choice {
+    pub fn choose(&self, found @ Rates { disk, link, cores }: Rates) -> Choice {
         let seconds = |bytes: u64, rate: u64| bytes as f64 / rate as f64;
         let with_copies = seconds(self.source + VOTERS * self.output, disk);
         let [link_mb, disk_mb] = [link, disk].map(|rate| rate as f64 / 1e6);
         let rates = format!("links of {link_mb:.0} MB/s and disks of {disk_mb:.0} MB/s");
-        if link < disk / 3 * 2 || seconds((VOTERS - 1) * self.source, link) >= with_copies {
+        if found.has_slow_link() || seconds((VOTERS - 1) * self.source, link) >= with_copies {
             Choice::Copies(format!("they are faster with {rates}"))
         } else if seconds(VOTERS * self.computed, cores * CORE_RATE) >= with_copies {
             Choice::Copies(format!("cores are the limit, with {rates}"))
