@@ -89,6 +89,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [A striped source](pool.md) | One node reads or rebuilds each stretch for all its voters |
 | [Who gets parity](parity-choice.md) | A brief test of the disks and links, as a large job starts |
 | [Sick machines](slow-nodes.md) | A node's disk and cores are compared with its peers' |
+| [Sick machines beside stripes](sick-stripes.md) | Losers are stopped, slow nodes get trials, and links are judged |
 | [Queues on the links](link-queues.md) | Receivers narrow their windows while small jobs are about |
 | [The queue](queue.md), [relative priority](relative-priority.md) | Jobs wait for room, and go ahead of far larger ones |
 | [Trusted checks](trusted-checks.md) | An option shares recently checked tiles unread |
@@ -127,6 +128,6 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Costs](costs.md) | What the checks of 0.3.0 cost |
 | [The rig](rig.md) | The data path on one machine, with a slow disk and link for each node |
 | [Targets](targets.md) | Each target, and how far it is met |
-| [Old bugs, tried again](regressions.md) | None had come back in 0.4.0 |
+| [Old bugs, tried again](regressions.md) | One, about memory, had partly come back in 0.4.0, and is fixed |
 | [Bugs](bugs/) | One file for each: who found it, its cause, its fix and its test |
 | [Peers](peers.md) | Dask, on one machine and on twelve |

@@ -26,7 +26,8 @@ These are single smoothings with 128 MiB, on a loaded machine. The three middle 
 The first and the last both took 20.9 s. Doing without either [costs CPU](cpu.md), so a node does so only near its limit (`node/idle.rs`). It reads its resident size ten times a second,
 less what it held beyond 100 MiB when it was last at rest, which is its catalog. The last row began too late for so small a limit, so the margin is now an eighth, and at least 80 MiB.
 
-In `test_memory.py`, six debug nodes with 64 MiB peaked at 180 in a smoothing and 192 in a cumsum. They now peak at 119, which includes the program itself. The rig has not been run again at four times the size.
+In `test_memory.py`, six debug nodes with 64 MiB peaked at 180 in a smoothing and 192 in a cumsum. They now peak at 119, which includes the program itself.
+On the rig, in single runs of release builds, a smoothing with 128 MiB went from 299 to 189, in the same time and with a quarter more CPU. At four times the size it now peaks at 508 of 512.
 
 ## Halos in slices
 

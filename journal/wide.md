@@ -192,6 +192,6 @@ A `put` of one size took from 8 to 52, so only large gaps mean anything.
 These are the leads that it leaves:
 
 - A stride or a `take` along one long series costs 76 to 112, where a stride on a grid mostly costs 2 to 6.
-- A window of half an axis other than time may be slower than in 0.3.0. That needs runs in turn.
+- A window of half an axis other than time seemed slower than in 0.3.0, but that was noise. In three turns, each the best of three jobs, the two arrays took 56 to 86 and 43 to 59 ms with 0.3.0, and 49 to 69 and 38 to 59 with ff5b5b9e.
 - `coarsen` of int8 costs up to 42, against 4 to 14 for float32.
 - Along eight million cells, `interpolate_na`, `coarsen`, `integrate`, `differentiate`, `roll`, `pad`, `interp` and a reversal are refused for the plan's limit of 4 MiB.
