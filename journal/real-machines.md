@@ -21,6 +21,13 @@ differed by up to a factor of two. The source was the `ocean` field with 50 dept
 On 12 machines (b3b8ae44), a client ran a cumsum with parity about once a second. All twelve lost power, and with it every unsynced write. Two were then destroyed, and ten restarted.
 Eleven jobs had been confirmed, the last about a second before the cut, and a twelfth was committed too. Every cell of all twelve outputs was exact. This was one cut.
 
+Two more trials used twelve machines at ff5b5b9e.
+
+- The history check recorded 110 s of load from a thirteenth machine, with parity, shared reading and rims forced. Two nodes lost power, then all twelve did, two were cut off, and all twelve lost power again.
+  It passed, with 1,285 commits, 652 jobs with parity and 4,930 reads checked.
+- With default settings, all twelve lost power within about a second of the commit of a 3.1 GB smoothing with parity, and two were then destroyed. Every cell of that output, and of three earlier ones, was exact.
+  A job that had just begun went on and committed. It was not compared.
+
 ## Throughput
 
 | Seconds | cumsum | ffill | cummax | smooth | Substitutes a job |
