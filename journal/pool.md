@@ -35,6 +35,9 @@ A holder could store its rims as it writes, and the keepers their hashes. That i
 | A rebuilding asks the second parity only if a place fails, is slow, or takes a second (c44d4749, removed). The cumsum sent no fewer bytes, probably because most take that long on full links | 14.0 14.4 14.2 | 15.8 15.1 14.9 |
 | A node's own bricks get only one of its turns, so that the mean's links start sooner | 9.5 10.6 10.9 | 12.2 10.7 12.4 |
 
+More turns at summaries were tried for a smoothing of a striped source, on a busy machine. Six or nine more gave 2.8 to 3.6 limits in single runs with various other settings, against 3.06 with none.
+That showed no sure gain, so the one line was not committed.
+
 ## Two nodes killed
 
 Keepers and substitutes use the pool for a copied source too, once a holder is lost. A holder also waited 2 s for a dead keeper when its window filled, and now goes on once that keeper is silent.

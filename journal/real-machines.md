@@ -91,6 +91,17 @@ Two of the six runs had other causes, which are mended.
   In the simulator, a pause of 3 s made a job of 144 s take **192 s,** with 20 substitutes. A stage now waits for a tenth of the time that it has run, up to 4 s, and that job takes **144 s,** with none.
   A job of under eight seconds is unchanged, and so is the finding of a killed process, which refuses its calls.
 
+With those mends and [the new verdicts on links](sick-stripes.md), fresh VMs ran each job three times. The 12 had ff5b5b9e, and the 100 also had the second mend to the choice of parity.
+
+| Seconds | cumsum | ffill | cummax | smooth |
+|---|---|---|---|---|
+| 12 machines | 9.5 8.7 8.4 | 9.6 9.4 9.4 | 8.3 8.2 8.3 | 11.0 19.9 11.3 |
+| 100 | 12.0 10.2 10.3 | 9.9 9.8 10.1 | 9.9 9.5 10.9 | 15.5 13.1 12.6 |
+| Throughput a node, by the medians | 84% | 95% | 84% | 86% |
+
+Each job's last output was compared, a sixteenth of it on 12 and 46% to 98% on 100, and was exact. On 100, all nine jobs that should get parity did. One cummax named 12 substitutes for a slow node,
+no link was blamed, and the leader never changed. A cluster of 1,000 was asked for again, and could not be had.
+
 ## The catalog, on 100
 
 All 100 nodes began to read within 0.6 s of each other, and went on for 15 s. There was no error and no election. The leader's process used 20% of its core and had 106 sockets,

@@ -21,7 +21,7 @@ Each target of release 0.4.0, and how far it is met. "0.3.0" is 985bb77. Multipl
 | One source of a brick's bytes, and one way to put a node on a shard | Met. A whole-array read costs the nodes about 13% more CPU |
 | Every job ends | Met, with scripted faults. Of 2,200 seeds, 2,199 passed. In seed 757 a submit got no answer while a voter was cut off and the network stayed bad; the cause was repeated labels in the log, and is fixed |
 | Repair does not wait for a stalled disk | Met. It takes 1.7 s, and the history check's seed 91004 passes unchanged, with no unexpected error |
-| Old bugs stay fixed | [146 of 149 scripts pass](regressions.md). Two fail on refusals that are meant, and one gives no verdict on 0.3.0 either |
+| Old bugs stay fixed | [145 of 149 scripts pass](regressions.md), one of them after a new fix. Two fail on refusals that are meant, one gives no verdict on 0.3.0 either, and one was last run at adea579 |
 | The four jobs are no slower | Met within the noise, as below |
 | The engine is smaller | **Missed.** Without tests it went from 16,647 lines to 16,782, before any speed work. The one source saved about 40. The coordinator gained about 165, with the budget of attempts and separate receipts |
 
@@ -52,14 +52,17 @@ Most figures below are single runs on a busy machine, and of earlier builds.
 
 ## Reading the source once
 
-These have three copies. Targets are in brackets.
+These have three copies. Targets are in brackets. Cells in italics are one or two runs of earlier builds, since those jobs now get parity by default.
+The others are medians of three runs of ff5b5b9e, on eight cores of a busy machine, with a 32nd of each output exact. They did not take turns with 0.3.0.
 
 | Job | `thin` | `half` | `even` | `fat` |
 |---|---|---|---|---|
-| cumsum | 2.45, 2.50 (2.6) | 2.17, 2.20 (2.2) | 1.80, 1.82 (1.9) | Not measured (1.9) |
-| ffill | 2.50 (2.6) | Not measured (2.2) | 1.90 (2.0) | Not measured (2.0) |
-| cummax | 2.77, 2.83 (2.8) | 2.63 (2.4) | 1.78 (1.8) | 1.31 (1.3) |
-| smooth | 3.17 (2.9) | 2.53 (2.4) | 2.18 (2.1) | 2.08 (2.1) |
+| cumsum | 2.48 (2.6) | 2.08 (2.2) | *1.80, 1.82* (1.9) | Only with parity, below (1.9) |
+| ffill | 2.43 (2.6) | 2.09 (2.2) | *1.90* (2.0) | Only with parity, below (2.0) |
+| cummax | 2.80 (2.8) | **3.10,** and later 2.37 (2.4) | Above (1.8) | 1.25 (1.3) |
+| smooth | **2.93** (2.9) | 2.37 (2.4) | ***2.18*** (2.1) | *2.08* (2.1) |
+
+The worst single runs were an ffill of 2.82 on `half`, and a cummax of 2.20 on `fat`. The cummax's second three runs on `half` took turns with b2ca3127, which took 2.48, so the 3.10 was probably the machine's load.
 
 In turn with 0.3.0, 40464995 took 2.13 for a cumsum, against 3.09, and 1.98 for a smoothing, against 5.59. With four rigs on one real disk, an early build's scans were slower than 0.3.0's,
 and named up to 49 substitutes. The [verdicts](slow-nodes.md) have been mended since, but that trial was not repeated.
@@ -68,7 +71,7 @@ and named up to 49 substitutes. The [verdicts](slow-nodes.md) have been mended s
 |---|---|
 | The long axis, a scan along longitude and a chain come within 20% | Met on `even`: 1.68, [2.10](pool.md) and 1.88 |
 | A mean is no slower than a cummax | Met: 6.0 s against 6.5 |
-| The multiples hold at four times the size | A cummax took 1.66, and a smoothing 2.03, or 1.33 with parity. That one **passed `--memory`,** with 613 MiB of 512 |
+| The multiples hold at four times the size | Met in single runs. A cummax took 1.66, and a smoothing 2.03, or 1.37 with parity, in [508 MiB of 512](memory.md) |
 | They hold on 30 nodes | A cumsum with copies took 2.04. With parity it takes 1.31 on 13 nodes, and 1.28 on 16 |
 | Cached jobs, small jobs and one-core nodes lose at most 5% | Not shown. At f35846e, three times in turn with 542b0b4 on twelve one-thread nodes, a cold `lab` cumsum went from 1.70 1.67 1.81 s to 1.87 2.02 2.46, and a tiny job from 27 25 26 ms to 30 26 30. A later mend is untimed |
 | Rims add at most 12% to an array's disk | Met: [5.4%](rims.md). Quotas are charged for an archive's, and not for an output's |
@@ -80,26 +83,28 @@ It is the default where it is faster. See [its speed](parity-speed.md), [the cho
 
 | Target | State |
 |---|---|
-| On `fat`: 1.2, 1.2 and 1.3 | Met: 1.16, 1.16 and 1.28 |
+| On `fat`: 1.2, 1.2 and 1.3 | 1.13, 1.13 and **1.32,** as medians of three. The smoothing ranged from 1.30 to 1.35 |
 | At most 1.45 copies of disk on 12 nodes | 1.35 to 1.45 in tests, and the rig writes 1.46. It is 2.15 on six |
 | A cumsum of a striped source: 1.5 | Met: 1.35 |
-| A smoothing of one: 3 | Missed: 3.14 to 3.49. It sends 4.6 sources, since an output has no stored rims |
-| Two nodes killed: 1.6x | Missed: 1.6x, 1.7x and 2.2x. A third of the output then needs copies, which is calculated to take 1.65x |
+| A smoothing of one: 3 | Missed: 3.14 (3.02 to 3.18). It sends 4.6 sources, since an output has no stored rims |
+| Two nodes killed: 1.6x | Missed: [1.6x to 1.8x](sick-stripes.md). A third of the output then needs copies, which is calculated to take 1.65x |
 | `thin` and `half` are no slower | Met, since they keep copies |
 | The price | [In the manual](../docs/protection.md#the-price-of-parity) |
 | It passes all that three copies pass | Met, by [about 5,500 seeds](parity-faults.md), whose failures are fixed, and [two](parity-check.md) independent [checks](second-parity-check.md). One real power cut lost nothing |
 
 ## Sick machines and overload
 
-See [slow nodes](slow-nodes.md), [small jobs](small-jobs.md) and [the queue](queue.md).
+See [slow nodes](slow-nodes.md), [sick machines beside stripes](sick-stripes.md), [small jobs](small-jobs.md) and [the queue](queue.md).
 
 | Target | State |
 |---|---|
-| A slow disk: 1.3x | A cumsum with copies takes 1.24x, and a mean 1.32x. Missed with parity, at 1.4x to 1.7x, since a stripe dissolves. With slow cores that takes 1.5x |
+| A slow disk: 1.3x | A cumsum with copies takes 1.24x, and a mean 1.32x. With parity it is missed by the job that finds the disk, at 1.5x, since a stripe dissolves. A job that follows at once takes 1.45x, and a later one 1.2x to 1.3x |
+| Slow cores: 1.3x | Missed with parity: 1.3x, 1.4x and an unexplained 2.9x |
+| A slow link | With one at 1 MB/s, a cumsum took 11 s in place of 407, which is 1.4x. That was one pair. `status` does not name such a node |
 | On a striped source: 1.7x | About met: 1.6x to 1.74x |
 | A stalled disk: 1.4x | 1.36x with copies, and 1.43x with parity |
-| No substitutes and under 1% hedges, with no fault | Met on the rig and on 100 machines. Missed on 499, and under 600 clients |
-| The loser of a race is cancelled | Not for whole shards. A worker cannot yet stop one task |
+| No substitutes and under 1% hedges, with no fault | Met on the rig, and in eleven jobs of twelve on 100 machines. Missed on 499, and under 600 clients |
+| The loser of a race is cancelled | Met |
 | Small jobs' p95 beside whole jobs: 1.5x | Missed: 2.3x beside one and 3.3x beside four, and 1.9x in the lab day. With five busy cores, narrowing the links' windows gained nothing: 606 ms before, and 656 after. At loads above 110, small jobs took 4 to 50 s in either build |
 | Their p99 at a stall or a pause: 0.5 s | Met: 0.17 to 0.39 s |
 | Their p99 as the leader is lost: 0.8 s | Met: 0.38 to 0.59 s |
@@ -110,13 +115,13 @@ See [slow nodes](slow-nodes.md), [small jobs](small-jobs.md) and [the queue](que
 
 ## A thousand servers
 
-No more than 500 [machines](real-machines.md) could be had, so the first four rows are for 499.
+No more than 500 [machines](real-machines.md) could be had, on either of two days, so **the run on 1,000 was not made,** and the first four rows are for 499.
 
 | Target | State |
 |---|---|
 | All nodes start reading in one second | Met, with no error or election, and all exact |
 | The leader has at most 100 connections, and uses 20% of a core | 44 to 64 connections. Its process used 16% to 25%, which is about ten points more than another node's |
-| 80% of the throughput a node on 12 | **Missed:** 58% to 67%. The median node keeps its speed, and the slowest do not |
+| 80% of the throughput a node on 12 | **Missed on 499:** 58% to 67%, in one run. The final code has 84%, 95%, 84% and 86% on 100, by medians of three. There the late machines are out of CPU |
 | The leader and one more machine are destroyed | Met. The job committed, and was exact |
 | A model of 788 TB stays within `--memory` | Met: at most 289 MiB of 512 |
 | Four disks give 3.5 times the throughput | Missed: [3.3x for a cumsum](disks.md), and 2.5x to 2.8x for a smoothing |
@@ -141,3 +146,27 @@ No more than 500 [machines](real-machines.md) could be had, so the first four ro
 | Half the CPU with nothing streamed | Missed. It is unchanged |
 | With parity | [Six changes](cpu.md) save an estimated tenth, which the totals' noise hides |
 | Twice tuned Dask's speed | Not measured |
+
+## The last checks
+
+| Target | State |
+|---|---|
+| An independent check of the promises | [Done at ff5b5b9e](final-check.md): no wrong cell or loss in 9,922 commits, 18,022 reads and 135 faults. **Mixed plans on odd shapes passed `--memory`,** with 649 MiB where 612 are allowed |
+| The same with power cuts, on 12 machines | [Passed](real-machines.md#power-cuts), with the project's own history check |
+| Every operation is timed on untuned shapes, and the worst gap fixed | **Partly.** [31 operations on 14 shapes](wide.md) were timed, through Python only. The worst gap, a stride along one long series, is not fixed |
+| Needless code is deleted | Little was found: one function and three dependencies. Seven files were split |
+| The manual is short and true | It was rewritten, and followed from a clone, a wheel and a git URL. It is **hardly shorter,** at 50,000 words |
+| The fixtures of every release open | Met |
+
+## New stored formats
+
+[The journal](records.md#the-formats-that-040-adds) names each one's fixture. Reservations and pins have only golden records.
+
+| Format | Commit |
+|---|---|
+| Catalog 3; its packed shards; its stripes; their tripled places; trusted checks | cd78f21; 5ea2bb7; f3f931d; d38b453; d92f6b6 |
+| Reservations; pins and revivals | f7ec091; 2813d78 |
+| Rows of parity; hashes of stored tiles; rims; compressed totals | 0124207; 2b68222; 88022a0; 1eb0c47 |
+| A disk's label; seals and lineages | dc4cdbd; 86458f6 |
+| Backups, format 1 | 2813d78 |
+| An archive's key; saved plans, and their last new steps | a07c3ad; 22902cc, 41647a2 |
