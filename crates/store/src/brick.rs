@@ -8,14 +8,12 @@ use halocline_core::{Counter, DType, Digest, Region, Result, ShardId, Tiling, co
 use halocline_kernels::tile;
 use halocline_platform::{Account, Activity, File};
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
 
 use crate::{
     Buffer, Entry, Stretch,
     condition::{Conditions, is_damaged},
     index::{Extent, Index, Part},
     layers::layer_path,
-    queue::{Load, Reading},
     record::v1,
     shards,
 };
@@ -25,7 +23,7 @@ const TILES_AHEAD: usize = 32;
 /// The most bytes in one request to read ahead. Linux would cut a longer one short.
 const PREFETCH_BYTES: u64 = 1 << 20;
 /// If a reader wants at least this much, and at least half of a file, the whole file is loaded at once.
-const PRELOAD_BYTES: u64 = 256 << 10;
+const PRELOAD_BYTES: u64 = 4 << 20;
 
 /// What a brick holds. It is serialised only to be sent to another node: the stored form, and so
 /// the hash, is defined in the module `record`.
@@ -92,8 +90,6 @@ pub struct Brick {
     tiles_ahead: usize,
     encoded: Buffer,
     whole_tile: Buffer,
-    /// Where its reads are counted, if they are [watched](crate::Store::watch_reads).
-    pub(crate) load: Option<watch::Sender<Load>>,
 }
 
 impl Brick {
@@ -143,7 +139,6 @@ impl Brick {
             tiles_ahead: 0,
             encoded: Buffer::default(),
             whole_tile: Buffer::default(),
-            load: None,
         })
     }
 
@@ -229,6 +224,11 @@ impl Brick {
         }
     }
 
+    /// Whether whoever reads all the tiles with these numbers had best load its whole file.
+    pub fn is_worth_preloading(&self, numbers: &[u64]) -> bool {
+        self.is_most(numbers.iter().map(|&it| &self.index.extents[it as usize]))
+    }
+
     fn is_most<'a>(&self, wanted: impl Iterator<Item = &'a Extent>) -> bool {
         let own = wanted.filter(|extent| extent.file == 0);
         let bytes: u64 = own.map(|it| it.bytes.end - it.bytes.start).sum();
@@ -280,8 +280,7 @@ impl Brick {
         let Extent { file, bytes } = self.extent(position).clone();
         let encoded = self.encoded.reset((bytes.end - bytes.start) as usize);
         self.account.add(Counter::BytesRead, encoded.len() as u64);
-        let counted = self.load.as_ref().map(|load| Reading::new(load, encoded.len()));
-        let reading = (self.account.lap(Activity::Read), counted);
+        let reading = self.account.lap(Activity::Read);
         let read = self.parts[file].file.read_at(encoded, bytes.start).map_err(Into::into);
         drop(reading);
         let region = read.and_then(|()| self.index.contents.decode(position, encoded, cells));

@@ -13,7 +13,7 @@ use crate::index::Extent;
 pub enum Reach {
     /// No, since another node may read those that follow.
     Exact,
-    /// Yes, since this node will soon want those too.
+    /// Yes, since the whole file is being loaded.
     Onward,
 }
 
@@ -31,6 +31,11 @@ impl Stretch {
     /// The memory that the tiles take once they have been read.
     pub fn memory_bytes(&self) -> u64 {
         self.bytes + (self.tiles.len() * size_of::<Bytes>()) as u64
+    }
+
+    /// Starts to load all of its brick's own file into the page cache. False if it bypasses that.
+    pub fn preload_brick(&self) -> bool {
+        self.files[0].preload()
     }
 
     /// Reads the tiles' stored forms without checking them. It blocks.

@@ -9,14 +9,11 @@
 //! 2. When it is running out of work, due stretches that nobody has claimed.
 //! 3. Failing that, stretches that were dealt to this node and are not yet due, while memory lasts.
 //! 4. Failing that, due stretches that another voter has read as well, since the link is behind.
-//!
-//! If the disk is so fast that sharing would cost more than it saves, passes are *dismissed*. They then
-//! read for themselves, as they do from a cached brick.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use halocline_core::{JobId, NodeId};
-use halocline_store::Load;
+use halocline_store::{Load, Reach};
 use tokio::{
     sync::{oneshot, watch},
     time::Instant,
@@ -68,17 +65,24 @@ pub struct Pass {
     due: usize,
     /// Where to send the next ones, and since when it has waited.
     waiting: Option<(oneshot::Sender<Tiles>, Instant)>,
+    may_preload: bool,
+    /// Whether its brick is coming into the page cache, so that nothing of it is worth taking.
+    is_preloaded: bool,
 }
 
 impl Pass {
-    pub fn new(needs: VecDeque<Need>, disk: usize) -> Self {
-        Self { needs, disk, handed: 0, due: 0, waiting: None }
+    pub fn new(needs: VecDeque<Need>, disk: usize, may_preload: bool) -> Self {
+        Self { needs, disk, handed: 0, due: 0, waiting: None, may_preload, is_preloaded: false }
     }
 
     /// The most that its due stretches and those in its hands can take.
     pub fn memory_bytes(&self) -> u64 {
         let sizes = self.needs.iter().map(Need::bytes);
         (WINDOW_BYTES + HANDFUL_BYTES + 2 * sizes.clone().max().unwrap_or(0)).min(sizes.sum())
+    }
+
+    fn is_shared_on(&self, disk: usize) -> bool {
+        self.disk == disk && !self.is_preloaded
     }
 
     /// Its next stretches, up to the one with which they reach so many bytes.
@@ -109,22 +113,10 @@ impl Pass {
         }
     }
 
-    /// Ends its stream after the stretches that are at hand, or are being read here.
-    fn dismiss(&mut self) {
-        self.needs.truncate(self.needs.iter().take_while(|need| need.open().is_none()).count());
-        self.due = self.due.min(self.needs.len());
-        self.waiting.take_if(|_| self.needs.is_empty());
-    }
-
     fn widen(&mut self) {
         self.due = self.next(WINDOW_BYTES).count();
         self.needs.iter_mut().take(self.due).for_each(Need::fall_due);
     }
-}
-
-/// Whether passes are to read for themselves at present.
-pub fn is_reading_cheap(local: &LocalNode) -> bool {
-    local.settings.sharing != Sharing::Always && local.store.load().borrow().is_reading_cheap()
 }
 
 pub struct Agenda {
@@ -182,9 +174,10 @@ impl Agenda {
         let shares =
             self.local.settings.sharing == Sharing::Always || self.load.borrow().is_disk_bound();
         let next_overdue = self.read_overdue();
-        if is_reading_cheap(&self.local) {
-            self.passes.values_mut().filter(|pass| pass.due > 0).for_each(Pass::dismiss);
+        if !shares && self.load.borrow().is_reading_cheap() {
+            self.preload();
         }
+        self.read_alone(shares);
         if shares {
             self.claim_own();
             self.use_link();
@@ -195,27 +188,26 @@ impl Agenda {
             disks.for_each(|disk| self.read_again(disk));
             self.due().for_each(|(need, reporter)| need.find(&reporter));
             self.near().for_each(|(need, reporter)| need.find(&reporter));
-        } else {
-            self.read_alone();
         }
         next_overdue
     }
 
-    /// The due stretches, the most urgent first.
+    /// The due stretches that may be shared, the most urgent first.
     fn due(&mut self) -> impl Iterator<Item = Step<'_>> {
-        self.passes.iter_mut().flat_map(|(&rank, pass)| pass.due(rank, &self.reports))
+        let shared = self.passes.iter_mut().filter(|(_, pass)| !pass.is_preloaded);
+        shared.flat_map(|(&rank, pass)| pass.due(rank, &self.reports))
     }
 
     /// Those of them that one disk has.
     fn due_on(&mut self, disk: usize) -> impl Iterator<Item = Step<'_>> {
-        let shared = self.passes.iter_mut().filter(move |(_, pass)| pass.disk == disk);
+        let shared = self.passes.iter_mut().filter(move |(_, pass)| pass.is_shared_on(disk));
         shared.flat_map(|(&rank, pass)| pass.due(rank, &self.reports))
     }
 
     /// Those that the link may take before they are due.
     fn near(&mut self) -> impl Iterator<Item = Step<'_>> {
-        self.passes
-            .iter_mut()
+        let shared = self.passes.iter_mut().filter(|(_, pass)| !pass.is_preloaded);
+        shared
             .take(NEAR_PASSES)
             .flat_map(|(&rank, pass)| pass.later(rank, &self.reports).take(NEAR_STRETCHES))
     }
@@ -255,16 +247,31 @@ impl Agenda {
             if need.open() == Some(Unclaimed) {
                 need.claim(&reporter);
             }
-            need.read(&reporter);
+            need.read(Reach::Exact, &reporter);
             None
         });
         deadlines.min()
     }
 
-    fn read_alone(&mut self) {
-        let free = self.free_reads();
-        let open = self.due().filter(|(need, _)| need.open().is_some());
-        open.take(free).for_each(|(need, reporter)| need.read(&reporter));
+    /// Loading whole files is the cheapest way into the page cache, and later out of it.
+    fn preload(&mut self) {
+        for pass in self.passes.values_mut().take(2 * self.local.workers().cores() + 4) {
+            if std::mem::take(&mut pass.may_preload) {
+                pass.is_preloaded = pass.needs.front().is_some_and(Need::preload_brick);
+            }
+        }
+    }
+
+    fn read_alone(&mut self, shares: bool) {
+        let (free, reports) = (self.free_reads(), &self.reports);
+        let alone = self.passes.iter_mut().filter(|(_, pass)| pass.is_preloaded || !shares);
+        let reads = alone.flat_map(|(&rank, pass)| {
+            let reach = if pass.is_preloaded { Reach::Onward } else { Reach::Exact };
+            pass.due(rank, reports).map(move |(need, reporter)| (need, reporter, reach))
+        });
+        for (need, reporter, reach) in reads.filter(|it| it.0.open().is_some()).take(free) {
+            need.read(reach, &reporter);
+        }
     }
 
     fn claim_own(&mut self) {
@@ -294,7 +301,7 @@ impl Agenda {
             return false;
         }
         let shared =
-            self.passes.iter_mut().filter(|(rank, pass)| rank.is_output && pass.disk == disk);
+            self.passes.iter_mut().filter(|(rank, pass)| rank.is_output && pass.is_shared_on(disk));
         let mut later = shared.flat_map(|(&rank, pass)| pass.later(rank, &self.reports));
         let next = later.find(|(need, _)| need.open() == Some(Unclaimed) && need.is_own());
         let Some((need, reporter)) = next else { return false };
@@ -324,7 +331,7 @@ impl Agenda {
             if need.open() == Some(Unclaimed) {
                 need.claim(&reporter);
             }
-            need.read(&reporter);
+            need.read(Reach::Exact, &reporter);
         }
     }
 

@@ -108,6 +108,11 @@ impl Need {
         self.voters.is_own(self.turn)
     }
 
+    /// See [`Stretch::preload_brick`].
+    pub fn preload_brick(&self) -> bool {
+        self.stretch.preload_brick()
+    }
+
     /// Finds memory for it before its pass has any, if some is free.
     pub fn reserve_early(&mut self, budget: &Budget) -> bool {
         self.early_room = budget.try_reserve(self.bytes());
@@ -165,11 +170,11 @@ impl Need {
     }
 
     /// Reads it from this node's disk. If that fails, its tiles arrive empty.
-    pub fn read(&mut self, reporter: &Reporter) {
+    pub fn read(&mut self, reach: Reach, reporter: &Reporter) {
         if self.open().is_none() {
             return;
         }
-        let reading = self.voters.local.store.read_stretch(self.stretch.clone(), Reach::Exact);
+        let reading = self.voters.local.store.read_stretch(self.stretch.clone(), reach);
         let (promise, counted) = (self.promise.clone(), reporter.count_read());
         self.read = Some(reporter.spawn(reading.map(move |tiles| {
             if let (Some(promise), Ok(tiles)) = (promise, &tiles) {
@@ -196,7 +201,7 @@ impl Need {
             Outcome::Arrived(tiles) => {
                 (self.tiles, self.promise, self.call) = (Some(tiles), None, None);
             }
-            Outcome::Settled(reader) if reader == me => self.read(reporter),
+            Outcome::Settled(reader) if reader == me => self.read(Reach::Exact, reporter),
             Outcome::Settled(reader) => {
                 self.voters.local.shared_reading.shelf.withdraw(self.name);
                 (self.promise, self.early_room) = (None, None);

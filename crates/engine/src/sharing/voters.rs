@@ -9,11 +9,7 @@ use halocline_platform::Account;
 use halocline_store::{Brick, Contents};
 use tokio::time::sleep;
 
-use super::{
-    Scheduler,
-    agenda::{Pass, is_reading_cheap},
-    need::Need,
-};
+use super::{Scheduler, agenda::Pass, need::Need};
 use crate::{
     local::{LocalNode, Sharing},
     timeouts,
@@ -52,14 +48,8 @@ impl Voters {
         self.local.settings.sharing == Sharing::Always || self.scheduler.was_cold(brick)
     }
 
-    /// Whether a pass that begins now had better read for itself.
-    pub fn is_reading_cheap(&self) -> bool {
-        is_reading_cheap(&self.local)
-    }
-
     /// Streams the stored forms of these tiles, with their numbers, and says how much memory that
     /// will take once the stream is polled. They are unchecked, and any that could not be had are empty.
-    /// The stream ends early if the pass had better read the rest for itself.
     pub fn stream(
         self: Arc<Self>,
         (brick, hash): (&Brick, Digest),
@@ -73,7 +63,7 @@ impl Voters {
         let turns = hash.number() as usize % self.nodes.len()..;
         let needs = numbers.chunks(stretch_length(brick.contents())).zip(turns).map(need);
         let disk = self.local.store.disk_of(brick);
-        let pass = Pass::new(needs.collect(), disk);
+        let pass = Pass::new(needs.collect(), disk, brick.is_worth_preloading(&numbers));
         let memory = pass.memory_bytes();
         (self.scheduler.announce(&self, pass), memory)
     }

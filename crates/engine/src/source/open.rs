@@ -7,7 +7,7 @@ mod loaded;
 mod relayed;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::BTreeMap,
     iter::repeat,
     mem,
     sync::Arc,
@@ -46,8 +46,6 @@ pub struct OpenBrick {
     arriving: BoxStream<'static, Vec<(u64, Bytes)>>,
     /// The most memory that shared reading holds for it.
     shared_bytes: u64,
-    /// The positions of the tiles that shared reading has yet to bring.
-    to_come: VecDeque<Vec<u64>>,
     /// The unread tiles of the latest run, by number.
     arrived: BTreeMap<u64, Bytes>,
     awaited: Awaited,
@@ -94,7 +92,6 @@ impl OpenBrick {
             own,
             arriving,
             shared_bytes: 0,
-            to_come: VecDeque::new(),
             arrived,
             awaited,
             last_sent,
@@ -186,15 +183,6 @@ impl OpenBrick {
         self.is_loaded || self.relay.is_some() || self.is_pooled
     }
 
-    /// Has the rest of its tiles come straight from this node's copy.
-    fn stop_sharing(&mut self) {
-        (self.source.voters, self.awaited) = (None, Awaited::Nothing);
-        if let Some(own) = &mut self.own {
-            self.source.local.store.watch_reads(own);
-            own.read_ahead(mem::take(&mut self.to_come).into_iter());
-        }
-    }
-
     fn fetch_alone(&mut self, number: u64) {
         let has_own_left = self.bypasses_own() && self.source.is_held;
         let (source, run) = (self.source.clone().held(has_own_left), self.run(vec![number]));
@@ -229,11 +217,6 @@ impl TileSource for OpenBrick {
             return;
         }
         if let (Some(own), Some(voters)) = (&self.own, self.source.voters.clone()) {
-            self.to_come = positions.collect();
-            if voters.is_reading_cheap() {
-                return self.stop_sharing();
-            }
-            let positions = self.to_come.iter().cloned();
             (self.arriving, self.shared_bytes) = voters.stream((own, self.entry.hash), positions);
             return;
         }
@@ -265,13 +248,9 @@ impl TileSource for OpenBrick {
             match self.awaited {
                 Awaited::InRun(number) if !self.arrived.contains_key(&number) => {
                     match ready!(self.arriving.poll_next_unpin(context)) {
-                        Some(run) => {
-                            self.to_come.drain(..run.len().min(self.to_come.len()));
-                            self.arrived.extend(run);
-                        }
+                        Some(run) => self.arrived.extend(run),
                         None if self.own.is_some() => {
-                            self.source.local.platform.host.reached("stretches.ended_early");
-                            self.stop_sharing();
+                            (self.source.voters, self.awaited) = (None, Awaited::Nothing);
                         }
                         None => self.fetch_alone(number),
                     }

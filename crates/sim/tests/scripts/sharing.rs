@@ -73,27 +73,6 @@ fn a_small_job_shares_nothing() {
     assert_readings(&Cluster::new(slow_disks(Sharing::WhenUseful)), 3.0, 3.1);
 }
 
-/// Each brick is several windows long, so its pass is under way when the disk proves fast.
-#[test]
-fn passes_read_the_rest_for_themselves_once_their_disks_prove_fast() {
-    for (steps, ending) in
-        [(json!([{"op": "abs"}]), "stretches.ended_early"), (cumsum(), "load.ended_early")]
-    {
-        let mut setup = Setup { nodes: 5, ..slow_disks(Sharing::WhenUseful) };
-        (setup.disk_time, setup.settings.brick_bytes) = (Duration::from_millis(1), Some(32 << 20));
-        let (cluster, has_ended) = (Cluster::new(setup), Arc::new(AtomicBool::new(false)));
-        let noted = has_ended.clone();
-        on_reached(&cluster, move |_, step| _ = noted.fetch_or(step == ending, Relaxed));
-        play(&cluster, async |client, _| {
-            let source = upload_as(client, [8192, 1024], [4096, 1024]).await;
-            let counts = derive(client, &source, &steps).await.1.stats.counts;
-            assert!(has_ended.load(Relaxed), "{ending}: {counts:?}");
-            assert!(counts["bytes_sent"] < source.schema.bytes() / 8, "{counts:?}");
-            assert_eq!(counts["disagreements"], 0);
-        });
-    }
-}
-
 #[test]
 fn disks_make_up_for_slow_links_which_still_carry_their_part() {
     let cluster = Cluster::new(slow_disks(Sharing::Always));

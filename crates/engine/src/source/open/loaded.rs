@@ -44,19 +44,15 @@ impl OpenBrick {
 
     /// Gets the stored tiles of some cells, in the order of a scan along time.
     pub async fn load(mut self, cells: &Region, time_axis: usize) -> Result<Arc<LoadedBrick>> {
-        let mut positions =
+        let positions =
             Vec::from_iter(self.contents.tiling.touching(cells).points_along(time_axis));
-        let mut tiles = Vec::new();
-        if !self.is_read_alone() {
-            self.read_ahead(&mut positions.iter().cloned());
-            tiles = self.arriving.concat().await;
-        }
-        if let Some(own) = self.own.filter(|_| tiles.len() < positions.len()) {
-            if !tiles.is_empty() {
-                self.source.local.platform.host.reached("load.ended_early");
-            }
-            tiles.extend(read_all(&self.source, own, positions.split_off(tiles.len())).await?);
-        }
+        let is_read_alone = self.is_read_alone();
+        let tiles = if let Some(own) = self.own.take_if(|_| is_read_alone) {
+            read_all(&self.source, own, positions).await?
+        } else {
+            self.read_ahead(&mut positions.into_iter());
+            self.arriving.concat().await
+        };
         self.source.account.add(Counter::BricksLoaded, 1);
         let Self { entry, contents, .. } = self;
         Ok(Arc::new(LoadedBrick { entry, contents, tiles: tiles.into_iter().collect() }))

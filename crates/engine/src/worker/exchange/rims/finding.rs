@@ -229,7 +229,7 @@ impl ArrayRims {
             let (store, rim) = (&context.local.store, stored.clone());
             let account = context.resources.exchange_account().clone();
             let opening = store.blocking(move |store| rim.stretch(store, &on_disk, account));
-            let reading = store.read_stretch(opening.await.ok()?.into(), Reach::Onward);
+            let reading = store.read_stretch(opening.await.ok()?.into(), Reach::Exact);
             read = reading.await.ok()?.into_iter();
         }
         let slice = |name: &SliceName| {
