@@ -176,7 +176,7 @@ A larger gain needs fewer bytes through TCP, or a cheaper way to send them. Poll
 
 ## Against 0.3.0
 
-Cold jobs with copies took twice the CPU of 985bb77 where disks were fast, which [is mended](shared-reading.md#fast-disks). Nothing more was gained with parity.
+Cold jobs with copies took twice the CPU of 985bb77 where disks were fast, and [the one mend](shared-reading.md#fast-disks) had to be taken out. Nothing more was gained with parity.
 
 One profile of a cumsum with parity, on 12 nodes and eight cores, had 6.8 s a GiB in the nodes' first job, of which fresh pages were 1.9. Their third job, with no memory given back meanwhile, had 4.8 and 0.2.
 Of those 4.8 s, sending and receiving took 0.75, AES 0.30, the codec and the kernel 0.68, and reading 0.32. No function of the engine took more than 0.01.

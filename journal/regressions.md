@@ -47,7 +47,7 @@ With `--memory` at 512 MiB and the script's cap at 24 GiB, these were the nodes'
 
 ## After shared reading, parity and several disks
 
-The scripts were run again on b2ca3127, with a load of 60 to 120 on 32 cores. **One bug has partly come back, and is not fixed.**
+The scripts were run again on b2ca3127, with a load of 60 to 120 on 32 cores. One bug had partly come back.
 All 31 scripts for the faults of 0.3.0 passed.
 
 | Outcome | Scripts |
@@ -68,3 +68,6 @@ The builds took turns, after a first run of b2ca3127 had given 618. The cause wa
 |---|---|
 | 0.3.0 | 605, 608, 608 |
 | b2ca3127 | 657, 665, 653 |
+| ff5b5b9e, which [gives memory back](memory.md) near the limit | 588 |
+
+Of the scripts that had passed unchanged, 134 were run again on ff5b5b9e, and passed. Two of them needed a second run, because the set-up had left out xarray's entry point.

@@ -108,6 +108,10 @@ A mean took 6.37 s, or 1.98 of its own limit, beside a cummax's 6.61 s. Dealing 
 
 ## Fast disks
 
+**The rule in this section is at 6f44eddc, and 26f8e2b1 removed it.** On a quiet machine, a cummax on `even` took 11.2 to 11.4 s in six runs of six, and read 1.8 to 2.8 sources.
+In turn with three of those, it took 6.3 to 6.6 s without the rule. On the machine where the rule was made, that mostly did not show. A brief burst of the disk probably dismisses passes, which never share again.
+The rule also saved five nodes with their default threads next to nothing. A second try should let a pass come back, and be timed on a quiet machine first.
+
 **Problem.** On one-core nodes with a fast disk, cold jobs took up to twice the CPU of 0.3.0 (985bb77), and most took longer. The nodes shared one to two sources.
 The rule counted only turns on the computing threads, but sharing works on the others: of a cumsum's 4.1 CPU seconds, the async thread took 1.8 and the reading threads 0.9.
 

@@ -40,14 +40,15 @@ The `wide` smoothing was slower in all four pairs, by 9% at the median, though i
 
 These are the default settings on `even`: three runs in turn on a quiet machine, with an eighth of each output exact. [The manual](../docs/performance.md) has the seconds.
 
-| Job | 0.3.0 | 85edf82c | e7c4c284, the final engine | Target |
+| Job | 0.3.0 | ff5b5b9e | 26f8e2b1, the final code | Target |
 |---|---|---|---|---|
-| cumsum | 3.07 | 1.25 | **1.28** (1.27 to 1.30) | 1.3, met |
-| ffill | 2.90 | 1.20 | **1.17** (1.17 to 1.21) | 1.25, met |
-| cummax, which keeps copies | 3.16 | | **1.78** (1.78 to 1.86) | 1.8, met |
-| smooth | 5.73 | 1.41 (1.41 to 1.42) | **1.50** (1.42 to 1.62) | 1.45, **missed** |
+| cumsum | 3.06 | 1.25 | **1.26** (1.25 to 1.31) | 1.3, met |
+| ffill | 2.86 | 1.13 | **1.12** (1.12 to 1.13) | 1.25, met |
+| cummax, which keeps copies | 3.28 | 3.11 | **1.76** (1.74 to 1.81) | 1.8, met |
+| smooth | 5.73 | 1.45 | **1.45** (1.43 to 1.45) | 1.45, just met |
 
-The two later builds took turns with 0.3.0, and not with each other. The smoothing may have become slower between them, and the cause was not looked for.
+Release 0.3.0 took turns with ff5b5b9e. That showed the cummax's regression, so [one change was taken out](shared-reading.md#fast-disks), and the final code then took turns with ff5b5b9e.
+Whatever is given below for ff5b5b9e still had that change, and was not repeated.
 Most figures below are single runs on a busy machine, and of earlier builds.
 
 ## Reading the source once
@@ -62,7 +63,7 @@ The others are medians of three runs of ff5b5b9e, on eight cores of a busy machi
 | cummax | 2.80 (2.8) | **3.10,** and later 2.37 (2.4) | Above (1.8) | 1.25 (1.3) |
 | smooth | **2.93** (2.9) | 2.37 (2.4) | ***2.18*** (2.1) | *2.08* (2.1) |
 
-The worst single runs were an ffill of 2.82 on `half`, and a cummax of 2.20 on `fat`. The cummax's second three runs on `half` took turns with b2ca3127, which took 2.48, so the 3.10 was probably the machine's load.
+The worst single runs were an ffill of 2.82 on `half`, and a cummax of 2.20 on `fat`. The cummax's second three runs on `half` took turns with b2ca3127, which took 2.48, and the 3.10 was probably the regression above.
 
 In turn with 0.3.0, 40464995 took 2.13 for a cumsum, against 3.09, and 1.98 for a smoothing, against 5.59. With four rigs on one real disk, an early build's scans were slower than 0.3.0's,
 and named up to 49 substitutes. The [verdicts](slow-nodes.md) have been mended since, but that trial was not repeated.
@@ -73,7 +74,7 @@ and named up to 49 substitutes. The [verdicts](slow-nodes.md) have been mended s
 | A mean is no slower than a cummax | Met: 6.0 s against 6.5 |
 | The multiples hold at four times the size | Met in single runs. A cummax took 1.66, and a smoothing 2.03, or 1.37 with parity, in [508 MiB of 512](memory.md) |
 | They hold on 30 nodes | A cumsum with copies took 2.04. With parity it takes 1.31 on 13 nodes, and 1.28 on 16 |
-| Cached jobs, small jobs and one-core nodes lose at most 5% | Not shown. At f35846e, three times in turn with 542b0b4 on twelve one-thread nodes, a cold `lab` cumsum went from 1.70 1.67 1.81 s to 1.87 2.02 2.46, and a tiny job from 27 25 26 ms to 30 26 30. A later mend is untimed |
+| Cached jobs, small jobs and one-core nodes lose at most 5% | **Missed.** At ff5b5b9e, by medians of three in turn on a quiet machine, a cached cumsum lost 26% to 31%, a cummax 28% to 111%, a mean 67%, and a small job 10%. One-core nodes lost 11% to 71% in five cases of six at b2ca3127. The one mend was taken out |
 | Rims add at most 12% to an array's disk | Met: [5.4%](rims.md). Quotas are charged for an archive's, and not for an output's |
 | One way to read a disk, with a bounded cache | Partly. The page cache was kept, so a second job on a new array is partly cold |
 
@@ -121,7 +122,7 @@ No more than 500 [machines](real-machines.md) could be had, on either of two day
 |---|---|
 | All nodes start reading in one second | Met, with no error or election, and all exact |
 | The leader has at most 100 connections, and uses 20% of a core | 44 to 64 connections. Its process used 16% to 25%, which is about ten points more than another node's |
-| 80% of the throughput a node on 12 | **Missed on 499:** 58% to 67%, in one run. The final code has 84%, 95%, 84% and 86% on 100, by medians of three. There the late machines are out of CPU |
+| 80% of the throughput a node on 12 | **Missed on 499:** 58% to 67%, in one run. A later build has 84%, 95%, 84% and 86% on 100, by medians of three. There the late machines are out of CPU |
 | The leader and one more machine are destroyed | Met. The job committed, and was exact |
 | A model of 788 TB stays within `--memory` | Met: at most 289 MiB of 512 |
 | Four disks give 3.5 times the throughput | Missed: [3.3x for a cumsum](disks.md), and 2.5x to 2.8x for a smoothing |
@@ -142,10 +143,31 @@ No more than 500 [machines](real-machines.md) could be had, on either of two day
 
 | Target | State |
 |---|---|
-| On one machine, twice as fast as 0.3.0 | Missed. At 85edf82c a cold cumsum took 1.9 and 2.1 s against 2.9 and 2.5, and a smoothing 3.8 and 3.3 against 3.7 and 3.0 |
+| On one machine, twice as fast as 0.3.0, and within 1.5 limits | Missed, as below. The limit was not measured there |
 | Half the CPU with nothing streamed | Missed. It is unchanged |
 | With parity | [Six changes](cpu.md) save an estimated tenth, which the totals' noise hides |
-| Twice tuned Dask's speed | Not measured |
+| Twice tuned Dask's speed | Met only by the cummax. It is 1.4x, 0.8x, 2.9x and 0.7x on `wide`, and 1.6x, 0.9x, 2.7x and 1.0x on `lab` |
+
+These are medians of three in turn, as 0.3.0 → the later build, on two quiet VMs. The second one's times were erratic, for both builds.
+
+| Seconds | cumsum | ffill | cummax | smooth |
+|---|---|---|---|---|
+| 12 cold nodes on `bare`, 46c8f009 | 2.32 → 1.76 | 2.84 → 1.93 | 1.33 → 1.51 | 2.97 → 2.25 |
+| The same, ff5b5b9e | 2.34 → 1.82 | 4.37 → 1.84 | 1.35 → 1.38 | 3.29 → 2.25 |
+| Its CPU seconds a GiB | 3.6 → 7.1 | 3.2 → 6.5 | 2.0 → 4.6 | 8.3 → 11.1 |
+| Five cold nodes, `lab`, 46c8f009 | 1.57 → 1.59 | 2.46 → 2.47 | 1.15 → 0.98 | 2.21 → 2.66 |
+| Five warm nodes, `wide`, 46c8f009 | 1.24 → 2.23 | 1.91 → 2.32 | 0.34 → 0.58 | 1.79 → 2.20 |
+| The same, ff5b5b9e | 1.30 → 1.64 | 4.35 → 2.53 | 0.35 → 0.74 | 3.09 → 2.31 |
+
+The likely cause of the warm loss is that shared reading leaves each node only a third of a brick in its cache, so it goes on sharing. That was not confirmed.
+
+The first version also took turns on five nodes, each job being the first on a new `lab` array, with a sample checked. Time ran out after two rounds of three.
+
+| Seconds | cumsum | ffill | cummax | smooth |
+|---|---|---|---|---|
+| d5ac753 | 3.66 5.85 | 7.51 7.71 | 3.49 3.34 | 5.31 8.72 |
+| 0.3.0 | 1.93 2.05 | 2.72 3.15 | 1.44 1.13 | 3.20 2.79 |
+| a9d48a93 | 1.75 2.12 | 2.72 3.24 | 1.17 1.34 | 2.69 2.97 |
 
 ## The last checks
 
