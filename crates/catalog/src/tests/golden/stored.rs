@@ -18,8 +18,13 @@ use crate::{
 };
 
 /// The records of each release, as its own code wrote them. The last is of the current code.
-const RELEASES: [&str; 4] =
-    ["stored-0.1.0.txt", "stored-0.2.0.txt", "stored-0.3.0.txt", "stored-0.4.0.txt"];
+const RELEASES: [&str; 5] = [
+    "stored-0.1.0.txt",
+    "stored-0.2.0.txt",
+    "stored-0.3.0.txt",
+    "stored-0.4.0.txt",
+    "stored-0.5.0.txt",
+];
 
 #[test]
 fn the_stored_records_have_not_changed() {
