@@ -50,6 +50,11 @@ class Naming(Builder):
             coord = xr.Dataset(coords={name: value.variable if is_labelled else value})[name]
             if name in old.dims and coord.dims != (name,):
                 raise Invalid(f"the coordinate {name!r} must run along that dimension alone")
+            if lacking := [dim for dim in coord.dims if dim not in old.dims]:
+                raise Invalid(
+                    f"the coordinate {name!r} runs along {lacking[0]!r}, which is not among the "
+                    f"dimensions {old.dims}; give it as (dimension, values)"
+                )
             new[name] = coord.variable
             for dim in map(str, coord.dims):
                 if not (is_labelled and dim in value.coords):

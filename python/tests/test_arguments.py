@@ -175,3 +175,9 @@ def test_a_client_refuses_them_too(
     with pytest.raises(halocline.Invalid, match=cause):
         mistake(client, name)
     assert client[name].version == 1
+
+
+@pytest.mark.parametrize("coords", [{"longitude": np.arange(6)}, {"z": ("lta", np.arange(4))}])
+def test_a_coordinate_adds_no_dimension(client: halocline.Client, coords: dict[str, Any]) -> None:
+    with pytest.raises(halocline.Invalid, match="not among the dimensions"):
+        client.put(fresh(), DATA).assign_coords(coords)
