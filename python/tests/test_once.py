@@ -81,6 +81,15 @@ def test_a_late_copy_of_a_revocation_spares_a_later_token(client: halocline.Clie
     assert len(client.tokens(user)) == 1
 
 
+def test_a_late_copy_of_a_request_for_a_url_does_not_revive_it(client: halocline.Client) -> None:
+    name = client.put(fresh(), [1.0]).name
+    target = route("arrays", name, "url", request_id=name)
+    first = client._session.call("POST", target, {})
+    client.revoke_urls(name=name)
+    assert client._session.call("POST", target, {})["path"] == first["path"]
+    assert not client.urls(name=name)
+
+
 @pytest.mark.parametrize("call", ["put", "submit"])
 def test_a_write_with_no_answer_says_that_it_may_have_committed(
     own_cluster: Cluster, call: str

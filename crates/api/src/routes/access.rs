@@ -193,18 +193,17 @@ pub async fn url(
         "Zarr clients cannot ask for a name with # or ?; export {name:?}, or copy it to another name"
     );
     let catalog = api.catalog();
+    let request = identify(token, which.request_id, &(&name, which.version, life))?;
     let (version, clock_ms) =
         tokio::try_join!(catalog.open(&name, which.version), catalog.clock_ms())?;
     // If the version cannot be a Zarr group, say so now, where the whole message is seen.
     zarr::view(&api, &version).await?;
-    let request = identify(token, which.request_id, &(&name, which.version, life))?;
     let id = request.map_or_else(|| fastrand::u64(..), |it| it.number() as u64);
-    let earlier = catalog.shares(ShareFilter { id: Some(id), ..ShareFilter::default() }).await?;
-    let share = earlier.shares.into_iter().find(|it| it.token == token).unwrap_or_else(|| {
-        let key = ShareKey { expires_ms: clock_ms + life.as_millis() as u64, id };
-        let (cells, version) = (version.cells, version.number);
-        Share { key, user: user.name, token, name, version, cells, end_date_ms: None }
-    });
+    let key = ShareKey { expires_ms: clock_ms + life.as_millis() as u64, id };
+    let (cells, version) = (version.cells, version.number);
+    let share = Share { key, user: user.name, token, name, version, cells, end_date_ms: None };
+    let picked = first_pick(&api, request, Revocation { tokens: Vec::new(), shares: vec![share] });
+    let share = picked.await?.shares.remove(0);
     let key = share.key;
     catalog.share(share.clone()).await?;
     let UrlInfo { id, expires_ms, .. } = url_info(share, clock_ms);

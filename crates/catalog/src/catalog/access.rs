@@ -48,7 +48,7 @@ impl Catalog {
         self.write(AccessChange::AddToken { hash, user, by }).await
     }
 
-    /// Notes what a request is about to revoke, and gives what it picked the first time.
+    /// Notes what a request is about to revoke or to share, and gives what it picked the first time.
     pub async fn pick_revoked(&self, request: Digest, picked: Revocation) -> Result<Revocation> {
         self.write(Pick { request, picked }).await
     }

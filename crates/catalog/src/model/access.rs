@@ -127,7 +127,7 @@ pub struct SharedVersion {
     pub version: Version,
 }
 
-/// What one request to revoke has picked.
+/// What one request has picked to revoke, or to share.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revocation {
     /// The tokens.

@@ -1,7 +1,7 @@
-//! What the latest requests to revoke have picked.
+//! What the latest requests to revoke or to share have picked.
 //!
 //! A repeated request would find nothing left to end, and a late one would end what has been made
-//! since. So each is held to its first pick.
+//! since, or make anew a share that has been revoked. So each is held to its first pick.
 
 use std::collections::VecDeque;
 
@@ -15,7 +15,7 @@ use crate::Revocation;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Revocations(VecDeque<Pick>);
 
-/// Notes what a request is about to revoke. The reply is what it picked the first time.
+/// Notes what a request is about to revoke or to share. The reply is what it picked the first time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Pick {
     pub request: Digest,
