@@ -8,7 +8,9 @@ use std::{
 
 use halocline_core::{Error, Result, ensure, error};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
-use tempfile::TempDir;
+use tempfile::{TempDir, TempPath};
+
+use super::permissions::keep_permissions;
 
 /// What an export makes. It replaces only its own kind.
 pub struct Kind {
@@ -81,15 +83,30 @@ impl Draft {
     /// Moves the export, which must have been synced, to its path.
     pub fn publish(self) -> Result<()> {
         let is_replacing = is_replacing(&self.path, &self.kind, self.overwrite)?;
-        self.write(|| {
-            // A rename replaces a file or an empty folder, but not a folder that holds anything.
-            if is_replacing && self.path.is_dir() {
-                exchange(&self.place(), &self.path)?;
+        let (new, path) = (self.place(), &self.path);
+        let moved = keep_permissions(path, &new).and_then(|()| {
+            if is_replacing && path.is_dir() {
+                exchange(&new, path)
+            } else if is_replacing || new.is_dir() || self.overwrite || (self.kind.is_empty)(path) {
+                // This replaces a file or an empty folder, but not a folder that holds anything.
+                fs::rename(&new, path)
             } else {
-                fs::rename(self.place(), &self.path)?;
+                rename_to_new_path(&new, path)
             }
-            File::open(parent(&self.path))?.sync_all()
-        })
+        });
+        if moved.is_err() {
+            // Another export may have taken the path just now.
+            self::is_replacing(path, &self.kind, self.overwrite)?;
+        }
+        self.write(|| moved.and_then(|()| File::open(parent(path))?.sync_all()))
+    }
+}
+
+/// Renames a file unless something is at `path`. Some mounts of buckets have no such step.
+fn rename_to_new_path(file: &Path, path: &Path) -> io::Result<()> {
+    match TempPath::try_from_path(file)?.persist_noclobber(path) {
+        Err(failure) if !path.try_exists()? => failure.path.persist(path).map_err(Into::into),
+        renamed => renamed.map_err(Into::into),
     }
 }
 
@@ -131,5 +148,21 @@ pub fn failed(path: &Path, cause: &io::Error) -> Error {
             error!(Full, "cannot write {}: {cause}", path.display())
         }
         _ => error!(Invalid, "cannot write {}: {cause}", path.display()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_export_that_arrives_after_the_last_look_is_not_replaced() {
+        let folder = tempfile::tempdir().unwrap();
+        let [ours, theirs] = ["ours", "theirs"].map(|name| folder.path().join(name));
+        fs::write(&ours, "ours").unwrap();
+        fs::write(&theirs, "theirs").unwrap();
+        let refusal = rename_to_new_path(&ours, &theirs).unwrap_err();
+        assert_eq!(refusal.kind(), io::ErrorKind::AlreadyExists);
+        assert_eq!(fs::read(theirs).unwrap(), b"theirs");
     }
 }

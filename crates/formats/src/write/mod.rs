@@ -6,6 +6,7 @@ mod export;
 mod group;
 mod names;
 mod netcdf;
+mod permissions;
 mod picture;
 mod store;
 mod view;
