@@ -34,6 +34,17 @@ class Careless:
     refusals: dict[str, tuple[int, str]] = field(default_factory=dict)
     #: How a listing gives an object's ETag.
     listed_tag: str = "<ETag>{}</ETag>"
+    #: The ETag of every object, whatever it holds.
+    fixed_tag: str | None = None
+    #: The second of a minute in which every object was last modified.
+    modified: int = 0
+    #: The status with which each request for a key is refused.
+    refused_keys: dict[str, int] = field(default_factory=dict)
+    #: Given a listing, it gives what is sent in its place.
+    spoil_listing: Callable[[bytes], bytes] = lambda page: page
+
+    def tag(self, contents: bytes) -> str:
+        return self.fixed_tag or f'"{hashlib.sha256(contents).hexdigest()}"'
 
     def listing(self, prefix: str, delimiter: str | None) -> bytes:
         entries = set()
@@ -47,8 +58,8 @@ class Careless:
             else:
                 entries.add(
                     f"<Contents><Key>{_as_xml(key)}</Key><Size>{len(contents)}</Size>"
-                    f"{self.listed_tag.format(_tag(contents))}"
-                    "<LastModified>2020-01-01T00:00:00Z</LastModified></Contents>"
+                    f"{self.listed_tag.format(self.tag(contents))}"
+                    f"<LastModified>2020-01-01T00:00:{self.modified:02}Z</LastModified></Contents>"
                 )
         end = "<IsTruncated>true</IsTruncated>" if self.cuts_listings else ""
         return f"<ListBucketResult>{''.join(sorted(entries))}{end}</ListBucketResult>".encode()
@@ -56,10 +67,6 @@ class Careless:
 
 def _as_xml(key: str) -> str:
     return escape(key, {"\r": "&#13;"})
-
-
-def _tag(contents: bytes) -> str:
-    return f'"{hashlib.sha256(contents).hexdigest()}"'
 
 
 @contextmanager
@@ -83,7 +90,7 @@ def careless() -> Iterator[Careless]:
             state.writes.append(self.key)
             if self.key not in state.forgotten:
                 state.objects[self.key] = contents
-            self.answer(200, b"", {"ETag": _tag(contents)})
+            self.answer(200, b"", {"ETag": state.tag(contents)})
 
         def do_GET(self) -> None:
             if self.refuse():
@@ -95,15 +102,18 @@ def careless() -> Iterator[Careless]:
                 state.slow_downs -= 1
                 self.answer(503, b"<Error><Code>SlowDown</Code></Error>", {})
             elif "list-type" in query:
-                self.answer(200, state.listing(query.get("prefix", ""), query.get("delimiter")), {})
+                page = state.listing(query.get("prefix", ""), query.get("delimiter"))
+                self.answer(200, state.spoil_listing(page), {})
+            elif status := state.refused_keys.get(self.key):
+                self.answer(status, b"", {})
             elif contents is None:
                 self.answer(404, b"", {})
             elif "Range" in self.headers:
                 first, last = map(int, self.headers["Range"].removeprefix("bytes=").split("-"))
                 span = {"Content-Range": f"bytes {first}-{last}/{len(contents)}"}
-                self.answer(206, contents[first : last + 1], {"ETag": _tag(contents)} | span)
+                self.answer(206, contents[first : last + 1], {"ETag": state.tag(contents)} | span)
             else:
-                self.answer(200, contents, {"ETag": _tag(contents)})
+                self.answer(200, contents, {"ETag": state.tag(contents)})
 
         def do_HEAD(self) -> None:
             self.do_GET()
@@ -118,7 +128,7 @@ def careless() -> Iterator[Careless]:
             self.send_response(status)
             for name, value in (headers | {"Content-Length": str(len(body))}).items():
                 self.send_header(name, value)
-            self.send_header("Last-Modified", "Wed, 01 Jan 2020 00:00:00 GMT")
+            self.send_header("Last-Modified", f"Wed, 01 Jan 2020 00:00:{state.modified:02} GMT")
             self.end_headers()
             if self.command != "HEAD":
                 self.wfile.write(body)

@@ -84,6 +84,11 @@ impl Error {
         Self { is_final: true, ..self }
     }
 
+    /// Whether a lower layer has [already tried](Self::into_final) for long enough.
+    pub fn is_final(&self) -> bool {
+        self.is_final
+    }
+
     /// Whether the same work might succeed if it were tried again, later or on another node.
     /// A mistake or a bug would only happen again.
     pub fn is_retryable(&self) -> bool {

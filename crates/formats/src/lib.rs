@@ -9,6 +9,7 @@
 //! - [`locate`] turns labels into indices.
 
 mod cf;
+mod exact;
 pub mod files;
 mod grid;
 mod integrity;

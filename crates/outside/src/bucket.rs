@@ -1,7 +1,7 @@
 //! A prefix of a bucket in S3-compatible storage.
 
 use std::{
-    collections::VecDeque,
+    collections::{HashSet, VecDeque},
     io,
     ops::Range,
     path::{Path, PathBuf},
@@ -145,25 +145,35 @@ impl Bucket {
         }
     }
 
-    /// The objects below a folder, each in the state that opening it would give.
+    /// Whether an object only marks a folder of the same name, as some tools make one do.
+    async fn is_marker(&self, object: &ObjectMeta) -> Result<bool, Error> {
+        let mut below = self.clients().reader.list(Some(&object.location));
+        Ok(object.size == 0 && below.try_next().await?.is_some())
+    }
+
+    /// The objects below a folder, each in the state that opening it would give. One that is listed
+    /// and cannot be opened stays as it is listed, so that it never passes for absent.
     async fn objects(&self, folder: &Key) -> Result<Vec<ObjectMeta>, Error> {
         let mut listed: Vec<_> = self.clients().reader.list(Some(folder)).try_collect().await?;
         listed.retain(|object| below(folder, &object.location).is_some());
-        // Some servers list no ETags, or others than they give with the objects.
-        let Some(sample) = listed.iter().find(|object| object.size > 0) else { return Ok(listed) };
+        // Some servers list no ETags, or others than they give with the objects, or round times up.
+        let samples = listed.iter().filter(|object| object.size > 0);
+        let sample = samples.max_by_key(|object| object.last_modified.timestamp_subsec_nanos());
+        let Some(sample) = sample else { return Ok(listed) };
         if self.head(&sample.location).await?.is_none_or(|it| stamp(&it) == stamp(sample)) {
             return Ok(listed);
         }
         let heads = stream::iter(&listed).map(|object| self.head(&object.location));
         let heads: Vec<_> = heads.buffered(HEADS).try_collect().await?;
-        Ok(heads.into_iter().flatten().collect())
+        Ok(heads.into_iter().zip(listed).map(|(head, listed)| head.unwrap_or(listed)).collect())
     }
 }
 
+/// Some servers give every state of an object the same ETag, so its time counts too. A reply's header
+/// has that only to the second.
 fn stamp(object: &ObjectMeta) -> Stamp {
     let tag = object.e_tag.as_deref().map(|tag| tag.trim_start_matches("W/").trim_matches('"'));
-    let time = tag.is_none().then(|| object.last_modified.timestamp());
-    Digest::of_value(&(object.size, tag, time)).number() as u64
+    Digest::of_value(&(object.size, tag, object.last_modified.timestamp())).number() as u64
 }
 
 /// The path of a key that lies below a folder's.
@@ -188,7 +198,10 @@ impl Files for Bucket {
         let found = self.run(async {
             match key.as_ref() {
                 "" => Ok(None),
-                _ => self.head(&key).await,
+                _ => match self.head(&key).await? {
+                    Some(object) if self.is_marker(&object).await? => Ok(None),
+                    found => Ok(found),
+                },
             }
         });
         let open =
@@ -199,7 +212,10 @@ impl Files for Bucket {
     fn list(&self, folder: &Path) -> io::Result<Vec<Entry>> {
         let folder = self.key(folder)?;
         let found = self.run(self.clients().reader.list_with_delimiter(Some(&folder)))?;
-        let files = found.objects.iter().map(|object| (&object.location, Kind::File));
+        let folders = HashSet::<&Key>::from_iter(&found.common_prefixes);
+        let files =
+            found.objects.iter().filter(|it| it.size > 0 || !folders.contains(&it.location));
+        let files = files.map(|object| (&object.location, Kind::File));
         let all = found.common_prefixes.iter().map(|key| (key, Kind::Folder)).chain(files);
         let entry = |(key, kind)| match odd_below(&folder, key) {
             Some(name) => Some(Entry { name: name.into(), kind: Kind::OddKey }),

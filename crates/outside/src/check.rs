@@ -41,7 +41,7 @@ pub struct Checker {
 pub(crate) enum Check {
     /// Reads the headers of files that have these fingerprints.
     Headers { question: Question, paths: Vec<PathBuf>, fingerprints: Vec<Digest> },
-    /// Joins headers, which are compressed lists in any order.
+    /// Joins headers, which are compressed lists in the order of their files.
     Join { question: Question, headers: Vec<Bytes> },
 }
 

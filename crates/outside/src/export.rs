@@ -83,7 +83,9 @@ impl Gateway {
     async fn forget_if_changed(&self, key: &Key) -> Result<()> {
         if let Some(Exported { files: finished, .. }) = self.exports.unclaimed(key) {
             let url = key.3.clone();
-            if state(&self.blocking(move |gateway| gateway.files_at(&url)).await?) != finished {
+            if state(&self.blocking_at(&key.3, move |gateway| gateway.files_at(&url)).await?)
+                != finished
+            {
                 self.exports.forget_ended(key);
             }
         }
@@ -99,8 +101,9 @@ impl Gateway {
     ) -> Result<()> {
         let (name, schema) = (&version.name, version.schema.shown());
         let store = ZarrStore::new(name, &schema, &labels.await?)?;
-        let of = version.clone();
-        let mark = self.blocking(move |gateway| Mark::claim(&gateway.places, &url, &of)).await?;
+        let (at, of) = (url.clone(), version.clone());
+        let mark =
+            self.blocking_at(&url, move |gateway| Mark::claim(&gateway.places, &at, &of)).await?;
         // This node may be the one that lacks the mount, and may write all of a small array itself.
         engine.ingest().on_every_node(&user, Work::CheckMark(mark.clone()).into()).await?;
 
@@ -120,7 +123,8 @@ impl Gateway {
             news.lock().bytes = (u128::from(schema.bytes()) * done / count) as u64;
         }
         let mark = mark.clone();
-        let finishing = self.blocking(move |gateway| gateway.finish_store(&mark, store, &written));
+        let finishing =
+            self.blocking_at(&url, move |gateway| gateway.finish_store(&mark, store, &written));
         let files = finishing.await?;
         *news.lock() = Exported { bytes: schema.bytes(), is_finished: true, files };
         Ok(())
@@ -165,7 +169,7 @@ impl Gateway {
     }
 
     pub(crate) async fn check_mark(&self, mark: Mark) -> Result<()> {
-        self.blocking(move |gateway| mark.check(&gateway.places)).await
+        self.blocking_at(&mark.url.clone(), move |gateway| mark.check(&gateway.places)).await
     }
 
     /// Writes a part's files, and answers with the index and the checksum of each.
@@ -175,8 +179,8 @@ impl Gateway {
         let files = store.files(&part.cells);
         let shared = Arc::new((store, part, cells));
         let write = |index: Vec<u64>| {
-            let shared = shared.clone();
-            self.blocking(move |gateway| {
+            let (url, shared) = (&shared.1.mark.url, shared.clone());
+            self.blocking_at(url, move |gateway| {
                 let (store, part, cells) = &*shared;
                 let file = store.encode(&index, (&part.cells, cells))?;
                 gateway.put(&part.mark.url, &file.key, file.bytes).map(|()| (index, file.sums))

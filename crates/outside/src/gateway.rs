@@ -1,19 +1,18 @@
 //! A node's way to its locations: the threads that read and write there, and the engine's view.
 
 use std::{
-    panic::resume_unwind,
-    path::PathBuf,
+    collections::HashMap,
+    path::{Path, PathBuf},
     sync::{Arc, OnceLock},
 };
 
 use bytes::Bytes;
-use futures::{FutureExt, future::BoxFuture};
-use halocline_core::{Digest, Result, panics};
+use futures::future::BoxFuture;
+use halocline_core::{Digest, Result};
 use halocline_engine::{Chore, Intake, Outside};
 use halocline_formats::{Question, files::Files};
 use halocline_protocol::model::Backup;
 use serde::{Deserialize, Serialize};
-use tokio::runtime::{Builder, Runtime};
 
 use crate::{
     Checker, Locations,
@@ -22,10 +21,9 @@ use crate::{
     mark::Mark,
     places::Places,
     running::Running,
+    threads::Threads,
 };
 
-/// How far these threads yield: to the computing threads too, since they take no turns.
-const NICENESS: i32 = 10;
 /// Even one core needs this many requests in flight to hide a bucket's delay. Each costs memory.
 const BUCKET_THREADS: usize = 16;
 
@@ -38,16 +36,10 @@ pub struct Gateway {
     pub(crate) backups: Arc<Running<Digest, Backup>>,
     pub(crate) checker: Arc<OnceLock<Checker>>,
     pub(crate) checks: Arc<Underway>,
+    /// For work that touches no location.
     threads: Arc<Threads>,
-}
-
-/// A runtime that may be dropped from within another.
-struct Threads(Option<Runtime>);
-
-impl Drop for Threads {
-    fn drop(&mut self) {
-        self.0.take().into_iter().for_each(Runtime::shutdown_background);
-    }
+    /// Those of each location, by its URL.
+    location_threads: Arc<HashMap<PathBuf, Threads>>,
 }
 
 /// What one node asks of another.
@@ -71,35 +63,22 @@ impl From<Work> for Chore {
 impl Gateway {
     /// For a node that computes on this many threads. It touches no location until it is asked to.
     pub fn new(locations: &Locations, cores: usize) -> Result<Self> {
-        let priority = rustix::process::getpriority_process(None).ok();
-        // Only Linux gives each thread a priority of its own.
-        let priority = priority.filter(|_| cfg!(target_os = "linux")).map(|base| base + NICENESS);
         let has_bucket = locations.all.iter().any(|location| location.endpoint.is_some());
-        // Only a bucket's connections need threads that are always there.
-        let mut builder =
-            if has_bucket { Builder::new_multi_thread() } else { Builder::new_current_thread() };
-        if has_bucket {
-            builder.worker_threads(cores.div_ceil(4)).enable_all();
-        }
-        let runtime = builder
-            .thread_name("outside")
-            .max_blocking_threads(if has_bucket {
-                BUCKET_THREADS.max(2 * cores)
-            } else {
-                cores + 2
-            })
-            .on_thread_start(move || {
-                _ = priority.map(|it| rustix::process::setpriority_process(None, it))
-            })
-            .build()?;
-        let places = Arc::new(Places::new(locations, runtime.handle())?);
+        let threads = Threads::new(cores + 2, if has_bucket { cores.div_ceil(4) } else { 0 })?;
+        let places = Arc::new(Places::new(locations, threads.handle())?);
+        let location_threads = locations.all.iter().map(|location| {
+            let is_bucket = location.endpoint.is_some();
+            let most = if is_bucket { BUCKET_THREADS.max(2 * cores) } else { cores + 2 };
+            Ok((location.url.clone().into(), Threads::new(most, 0)?))
+        });
         Ok(Self {
             places,
             exports: Arc::default(),
             backups: Arc::default(),
             checker: Arc::default(),
             checks: Arc::default(),
-            threads: Arc::new(Threads(Some(runtime))),
+            threads: Arc::new(threads),
+            location_threads: Arc::new(location_threads.collect::<Result<_>>()?),
         })
     }
 
@@ -107,15 +86,24 @@ impl Gateway {
         self.places.clone()
     }
 
-    /// Queues work that waits for storage or computes, and gives a future of its result.
+    /// Queues work that only computes, and gives a future of its result.
     pub(crate) fn blocking<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> BoxFuture<'static, T> {
-        let (gateway, runtime) = (self.clone(), self.threads.0.as_ref().expect("it is in use"));
-        let task = runtime.spawn_blocking(panics::inherit(move || work(&gateway)));
-        task.map(|result| result.unwrap_or_else(|stopped| resume_unwind(stopped.into_panic())))
-            .boxed()
+        let gateway = self.clone();
+        self.threads.run(move || work(&gateway))
+    }
+
+    /// The same for work that waits for the storage at a URL.
+    pub(crate) fn blocking_at<T: Send + 'static>(
+        &self,
+        url: &Path,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> BoxFuture<'static, T> {
+        let own = self.places.location_of(url).map(|location| &self.location_threads[location]);
+        let gateway = self.clone();
+        own.unwrap_or(&self.threads).run(move || work(&gateway))
     }
 }
 

@@ -1,6 +1,7 @@
 //! Planning an import on all the nodes, and reading by its plan.
 
 use std::{
+    collections::HashMap,
     path::PathBuf,
     sync::{
         Arc,
@@ -22,7 +23,7 @@ const CHORE_FILES: usize = 32;
 
 /// What a plan starts with. Raise its number when a [`Series`] is laid out differently, or when a
 /// file comes to give other cells.
-const PLAN_TAG: &str = "import plan 4\n";
+const PLAN_TAG: &str = "import plan 5\n";
 
 /// An import that is ready to be submitted.
 pub struct Import {
@@ -89,11 +90,15 @@ impl Gateway {
         let count = |answer: Bytes| {
             let gathered = gathered.clone();
             self.blocking(move |_| {
-                decompress::<Vec<Header>>(&answer)?.iter().try_for_each(|it| gathered.add(it))?;
-                Ok(answer)
+                let headers = decompress::<Vec<Header>>(&answer)?;
+                headers.iter().try_for_each(|it| gathered.add(it))?;
+                Ok((Vec::from_iter(headers.iter().map(|it| it.path().to_owned())), answer))
             })
         };
-        let headers: Vec<Bytes> = answers.and_then(count).try_collect().await?;
+        // Files that no label orders are joined as they are listed, whichever node answered first.
+        let answers: HashMap<Vec<PathBuf>, Bytes> = answers.and_then(count).try_collect().await?;
+        let headers =
+            Vec::from_iter(survey.paths.chunks(CHORE_FILES).map(|paths| answers[paths].clone()));
 
         let check = Check::Join { question: survey.question.clone(), headers: headers.clone() };
         let Joined { series, labels, absent_chunks } =
@@ -122,7 +127,7 @@ impl Gateway {
         let gathered = Arc::new(Gathered::default());
         let ask = |path: &PathBuf| {
             let (question, path, gathered) = (question.clone(), path.clone(), gathered.clone());
-            self.blocking(move |gateway| {
+            self.blocking_at(&path.clone(), move |gateway| {
                 gathered.check()?;
                 let header = question.ask(&gateway.files(), &path)?;
                 gathered.add(&header).map(|()| header)
@@ -137,11 +142,16 @@ impl Gateway {
         question: Question,
         answers: Vec<Bytes>,
     ) -> Result<(Joined, Digest)> {
-        let joining = self.blocking(move |gateway| {
+        let unpacking = self.blocking(move |_| {
             let mut headers = Vec::new();
             for answer in answers {
                 headers.extend(decompress::<Vec<Header>>(&answer)?);
             }
+            Result::<_>::Ok(headers)
+        });
+        let headers = unpacking.await?;
+        let first = headers[0].path().to_owned();
+        let joining = self.blocking_at(&first, move |gateway| {
             let absent_chunks = Header::absent_chunks(&headers);
             let (series, labels) = question.join(&gateway.files(), headers)?;
             let hash = Digest::of_value(&(&series, &labels));
@@ -190,10 +200,10 @@ impl Intake for Planned {
 
     fn reading(&self, masked: Arc<AtomicU64>) -> Reading {
         let (gateway, pass) = (self.gateway.clone(), Arc::new(self.reader.pass()));
-        let masked_labels = self.reader.series.masked_labels;
+        let (reader, masked_labels) = (self.reader.clone(), self.reader.series.masked_labels);
         Arc::new(move |region| {
             let (pass, masked) = (pass.clone(), masked.clone());
-            gateway.blocking(move |_| {
+            gateway.blocking_at(reader.series.first_path(&region), move |_| {
                 let cells = pass.read(1, &region)?;
                 // The coordinates' cells are counted with the array's first.
                 let is_first = region.start().iter().all(|&index| index == 0);

@@ -18,6 +18,7 @@ mod places;
 mod refusals;
 mod running;
 mod survey;
+mod threads;
 
 pub use check::Checker;
 pub use config::Locations;

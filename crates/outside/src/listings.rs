@@ -1,8 +1,8 @@
-//! Mends the two faults that `object_store` has with a bucket's listings, as they arrive.
+//! Mends the faults that `object_store` has with a bucket's listings, as they arrive.
 //!
-//! It takes a page with no continuation token for the last, even if the page says that it is cut
-//! short. And it fails a whole listing for one key that is no path, such as `in//notes.txt`. Such a
-//! key is handed to it in a disguise.
+//! It takes any XML or HTML with no continuation token for the last page, even an error or a page
+//! that says that it is cut short. And it fails a whole listing for one key that is no path, such as
+//! `in//notes.txt`. Such a key is handed to it in a disguise.
 
 use std::{io, sync::LazyLock};
 
@@ -16,6 +16,7 @@ use object_store::{
     path::Path as Key,
 };
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use quick_xml::events::Event;
 use regex::{Captures, Regex};
 
 /// What the error of a listing that cannot be finished starts with. It is no outage.
@@ -47,9 +48,29 @@ impl HttpService for Mending {
             return Ok(response);
         }
         let (head, body) = response.into_parts();
-        let page = mend(&String::from_utf8_lossy(&body.bytes().await?));
+        let body = body.bytes().await?;
+        if !is_page(&body) {
+            // The library tries a read again after an error of this kind.
+            let cause = io::Error::other("the storage sent something else in place of a listing");
+            return Err(HttpError::new(HttpErrorKind::Interrupted, cause));
+        }
+        let page = mend(&String::from_utf8_lossy(&body));
         let page = page.map_err(|cause| HttpError::new(HttpErrorKind::Decode, cause))?;
         Ok(HttpResponse::from_parts(head, page.into()))
+    }
+}
+
+/// Whether a reply's root element is that of a listing.
+fn is_page(body: &[u8]) -> bool {
+    let mut reader = quick_xml::Reader::from_reader(body);
+    loop {
+        match reader.read_event() {
+            Ok(Event::Start(root) | Event::Empty(root)) => {
+                return root.local_name().as_ref().starts_with("ListBucket");
+            }
+            Ok(Event::Eof) | Err(_) => return false,
+            Ok(_) => {}
+        }
     }
 }
 

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use halocline_core::Result;
 use halocline_formats::files::{Blob, Entry, Files, Stamp, check_path};
 use tokio::runtime::Handle;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{Locations, bucket::Bucket, config::Target, folder::Folder};
 
@@ -25,7 +26,10 @@ struct Allowed {
     place: Box<dyn Place>,
 }
 
-pub struct Places(Vec<Allowed>);
+pub struct Places {
+    all: Arc<[Allowed]>,
+    abandoned: CancellationToken,
+}
 
 pub fn denied(why: &str) -> io::Error {
     io::Error::new(io::ErrorKind::PermissionDenied, why)
@@ -47,17 +51,31 @@ impl Places {
             };
             Ok(Allowed { url: location.url.clone().into(), is_writable: location.write, place })
         });
-        allowed.collect::<Result<_>>().map(Self)
+        Ok(Self { all: allowed.collect::<Result<_>>()?, abandoned: CancellationToken::new() })
+    }
+
+    /// The same places, which refuse every call once the guard has been dropped.
+    pub fn while_wanted(&self) -> (Self, DropGuard) {
+        let abandoned = CancellationToken::new();
+        (Self { all: self.all.clone(), abandoned: abandoned.clone() }, abandoned.drop_guard())
+    }
+
+    /// The URL of the innermost location that another is in.
+    pub fn location_of(&self, url: &Path) -> Option<&Path> {
+        self.find(url).ok().map(|(allowed, _)| &*allowed.url)
     }
 
     /// The innermost location that a URL is in, and the path within it. Paths are compared name by
     /// name, so `/data/sea` does not let in `/data/seal`.
     fn find<'a>(&self, url: &'a Path) -> io::Result<(&Allowed, &'a Path)> {
+        if self.abandoned.is_cancelled() {
+            return Err(io::Error::other("nobody waits for this work"));
+        }
         check_path(url)?;
         if !url.components().all(|part| matches!(part, Component::Normal(_))) {
             return Err(denied("nodes take a file:// or s3:// URL, with no `..` in it"));
         }
-        let within = self.0.iter().filter_map(|it| Some((it, url.strip_prefix(&it.url).ok()?)));
+        let within = self.all.iter().filter_map(|it| Some((it, url.strip_prefix(&it.url).ok()?)));
         within.min_by_key(|(_, path)| path.components().count()).ok_or_else(|| {
             denied("it is in no location that the nodes may use; their operator lists those with --locations")
         })
@@ -125,6 +143,10 @@ impl Files for Places {
         self.find(url).and_then(|(allowed, path)| allowed.place.odd_keys(path, start))
     }
 
+    fn reaches(&self, url: &Path) -> bool {
+        self.location_of(url).is_some()
+    }
+
     fn is_remote(&self, url: &Path) -> bool {
         self.find(url).is_ok_and(|(allowed, path)| allowed.place.is_remote(path))
     }
@@ -135,6 +157,18 @@ mod tests {
     use std::{fs, os::unix::fs::symlink};
 
     use super::*;
+
+    #[tokio::test]
+    async fn places_that_are_no_longer_wanted_refuse_every_call() {
+        let top = tempfile::tempdir().unwrap();
+        let url = PathBuf::from(format!("file://{}", top.path().display()));
+        let list = Locations::parse(&format!("location = [{{url = {url:?}}}]")).unwrap();
+        let all = Places::new(&list, &Handle::current()).unwrap();
+        let (some, wanted) = all.while_wanted();
+        some.list(&url).unwrap();
+        drop(wanted);
+        assert!(some.list(&url).is_err() && all.list(&url).is_ok());
+    }
 
     #[tokio::test]
     async fn nothing_leads_out_of_a_folder_and_nothing_in_it_is_replaced() {

@@ -3,15 +3,18 @@
 //! A node that lacks a nested mount sees an empty folder, and would leave its files out without a
 //! word. So three nodes expand each pattern, and a file counts if any of them finds it.
 
-use std::path::PathBuf;
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use bytes::Bytes;
-use futures::{StreamExt, join};
+use futures::{TryStreamExt, try_join};
 use halocline_core::{Result, ensure};
 use halocline_engine::Engine;
 use halocline_formats::{
     Contents, Question, Survey, Wanted,
-    files::{Listing, is_pattern},
+    files::{Files, Listing, is_pattern},
 };
 
 use crate::{
@@ -32,8 +35,9 @@ impl Gateway {
         sources: &[String],
         question: Question,
     ) -> Result<Survey> {
-        let lists = self.lists(engine, user, sources).await;
-        self.blocking(move |gateway| Survey::of(&gateway.files(), merge(lists)?, question)).await
+        let paths = self.find(engine, user, sources).await?;
+        let first = paths.first().cloned().unwrap_or_default();
+        self.search(&first, move |files| Survey::of(files, paths, question)).await
     }
 
     /// The variables of the files that some URLs or patterns name.
@@ -44,37 +48,44 @@ impl Gateway {
         sources: &[String],
         wanted: Wanted,
     ) -> Result<Contents> {
-        let lists = self.lists(engine, user, sources).await;
-        self.blocking(move |gateway| Contents::of(&gateway.files(), merge(lists)?, wanted)).await
+        let paths = self.find(engine, user, sources).await?;
+        let first = paths.first().cloned().unwrap_or_default();
+        self.search(&first, move |files| Contents::of(files, paths, wanted)).await
     }
 
     /// What this node finds, and for a pattern what others do.
-    async fn lists(&self, engine: &Engine, user: &str, sources: &[String]) -> Vec<Result<Bytes>> {
+    async fn find(&self, engine: &Engine, user: &str, sources: &[String]) -> Result<Vec<PathBuf>> {
         let sources: Vec<PathBuf> = sources.iter().map(Into::into).collect();
         let others = if sources.iter().any(|source| is_pattern(source)) { OTHERS } else { 0 };
         let chores: Vec<_> = (0..others).map(|_| Work::List(sources.clone()).into()).collect();
         let others = engine.ingest().share_out_to_others(user, chores.into_iter());
-        let (own, others) = join!(self.list(sources), others.collect::<Vec<_>>());
-        [own].into_iter().chain(others).collect()
+        let (own, others) = try_join!(self.list(sources), others.try_collect::<Vec<_>>())?;
+        let merging = self.blocking(move |_| {
+            let listings = [own].into_iter().chain(others).map(|list| decompress(&list));
+            Listing::merge(&listings.collect::<Result<Vec<_>>>()?)
+        });
+        merging.await
     }
 
     /// What this node finds, compressed.
     pub(crate) async fn list(&self, sources: Vec<PathBuf>) -> Result<Bytes> {
-        let listing = self.blocking(move |gateway| {
-            let found = Listing::of(&*gateway.files(), &sources)?;
-            let odd = found.paths.iter().find(|path| path.to_str().is_none());
+        let first = sources.first().cloned().unwrap_or_default();
+        let listing = self.search(&first, move |files| {
+            let found = Listing::of(&**files, &sources)?;
+            let odd = found.paths().find(|path| path.to_str().is_none());
             ensure!(odd.is_none(), Invalid, "the name of {odd:?} is not UTF-8");
             Ok(compress(&found)?.into())
         });
         listing.await
     }
-}
 
-/// Every path of any list. If no node has one, it gives the first node's reason.
-fn merge(lists: Vec<Result<Bytes>>) -> Result<Vec<PathBuf>> {
-    if let Some(Err(cause)) = lists.first().filter(|_| lists.iter().all(Result::is_err)) {
-        return Err(cause.clone());
+    /// Does work that may open any number of files. It stops at the next one once nobody waits.
+    async fn search<T: Send + 'static>(
+        &self,
+        url: &Path,
+        work: impl FnOnce(&Arc<dyn Files>) -> T + Send + 'static,
+    ) -> T {
+        let (places, _wanted) = self.places.while_wanted();
+        self.blocking_at(url, move |_| work(&(Arc::new(places) as _))).await
     }
-    let listings = lists.iter().flatten().map(|list| decompress(list));
-    Listing::merge(&listings.collect::<Result<Vec<_>>>()?)
 }

@@ -7,7 +7,7 @@ use halocline_core::{
     Attrs, Digest, ErrorKind, Key, Keys, Labels, Region, Result, Schema, ensure, error, limits,
 };
 use halocline_engine::{Edit, Work};
-use halocline_formats::{Appended, ExportedGrid, Labelled, LaterMeanings};
+use halocline_formats::{Appended, ExportedGrid, Labelled, LaterMeanings, Meaning};
 use serde::{Deserialize, Serialize};
 
 use super::witness::{Pin, Task};
@@ -151,9 +151,12 @@ impl Addition {
             let recorded = records.get(Labels::SOURCE_VARIABLE).and_then(|it| it.as_str());
             let (later, sent_later) =
                 (LaterMeanings::read(records), LaterMeanings::read(&sent_labels.attrs));
-            // Cells that bear the array's own name are taken to be its variable.
+            // Cells that bear the array's own name are taken to be its variable, unless their title
+            // says otherwise.
             let sent_name = variable.as_deref();
-            let known = if sent_name == Some(&base.name) { sent_name } else { recorded };
+            let [due, sent_meaning] = [&own, &sent_labels].map(|it| Meaning::of(None, &it.attrs));
+            let is_own = sent_name == Some(&base.name) && !sent_meaning.has_other_title(&due);
+            let known = if is_own { sent_name } else { recorded };
             let has =
                 Labelled { schema: &base.schema, labels: &own, variable: known, later: &later };
             let new = Labelled {

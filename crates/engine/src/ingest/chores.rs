@@ -19,7 +19,7 @@ const NODE_CHORES: usize = 4;
 /// The nodes that are asked at a time, when all must do the same chore.
 const NODES_AT_ONCE: usize = 32;
 const ATTEMPTS: usize = 6;
-/// The nodes that must fail to reach the storage before it is taken to be out. Two may be cut off.
+/// The nodes whose storage must fail a chore before that is believed. Two may be at fault.
 const OUTAGES: usize = 3;
 
 impl Ingest {
@@ -118,7 +118,7 @@ impl Ingest {
                 );
             let Some((index, peer)) = chosen else { break };
             outcome = self.send_chore(&peer, &call).await;
-            let failure = outcome.as_ref().err().filter(|it| it.kind == ErrorKind::Unavailable);
+            let failure = outcome.as_ref().err().filter(|cause| may_be_local(cause));
             outages += usize::from(failure.is_some_and(|cause| !is_unanswered(cause)));
             if failure.is_none() || outages == OUTAGES {
                 nodes.lock()[index].0 -= 1;
@@ -152,6 +152,12 @@ fn calls(
     chores: impl Iterator<Item = Chore> + Send,
 ) -> impl Iterator<Item = Perform> + Send {
     chores.map(|chore| Perform { user: user.to_owned(), chore })
+}
+
+/// Whether another node may do better. Whatever storage answers is final, and may be due to one node's
+/// mounts, as when a file is not there.
+fn may_be_local(cause: &Error) -> bool {
+    cause.kind == ErrorKind::Unavailable || cause.is_final()
 }
 
 /// Whether the node failed, rather than its storage, whose client has tried again already.

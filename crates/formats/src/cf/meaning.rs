@@ -1,12 +1,14 @@
 //! What a variable measures, as far as its name and attributes tell.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::LazyLock};
 
-use halocline_core::{Attrs, Coord, Result, ensure, error};
+use halocline_core::{Attrs, Coord, Labels, Result, ensure, error};
+use regex::{Captures, Regex};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::{Calendar, TimeUnits, counts_time, text, units::same_unit};
+use super::{Calendar, Mappings, TimeUnits, counts_time, text, units::same_unit};
+use crate::exact;
 
 /// How a refusal ends, if the labels may be what is wrong.
 pub const ASSUME_SAME: &str =
@@ -28,6 +30,7 @@ pub struct Meaning {
     grid_hashes: BTreeMap<String, String>,
     /// What each of its `flag_values` stands for.
     flags: BTreeMap<i64, String>,
+    mappings: Mappings,
 }
 
 impl Meaning {
@@ -56,7 +59,24 @@ impl Meaning {
                 .map(|(name, hash)| (name.into(), hash.into()))
                 .collect(),
             flags: flags(attrs),
+            mappings: Mappings::default(),
         }
+    }
+
+    /// That of a variable, with any grid mappings that are among its coordinates.
+    pub fn of_labels(name: Option<&str>, labels: &Labels) -> Self {
+        let scalars = labels.coords.iter().filter(|it| it.dims.is_empty());
+        Self::of(name, &labels.attrs).mapped_by(scalars.map(|it| &it.attrs))
+    }
+
+    /// The same, with the grid mappings among the variables that have these attributes.
+    pub fn mapped_by<'a>(self, variables: impl IntoIterator<Item = &'a Attrs>) -> Self {
+        Self { mappings: Mappings::of(variables), ..self }
+    }
+
+    /// Whether both have a `long_name`, and those differ.
+    pub fn has_other_title(&self, due: &Self) -> bool {
+        both(&self.long_name, &due.long_name).is_some_and(|(own, due)| letters(own) != letters(due))
     }
 
     /// That of a coordinate whose numbers are compared as they are.
@@ -81,6 +101,9 @@ impl Meaning {
         if self.grid_hashes.is_empty() {
             self.grid_hashes = other.grid_hashes;
         }
+        if self.mappings.is_empty() {
+            self.mappings = other.mappings;
+        }
     }
 
     /// The labels that it has and `known` lacks.
@@ -91,6 +114,9 @@ impl Meaning {
         }
         self.flags.retain(|value, _| !known.flags.contains_key(value));
         self.grid_hashes.retain(|_, _| known.grid_hashes.is_empty());
+        if !known.mappings.is_empty() {
+            self.mappings = Mappings::default();
+        }
         self
     }
 
@@ -128,7 +154,7 @@ impl Meaning {
         }
         // Archives rename variables and reword their titles, so neither decides against the rest.
         let (names, titles) = (both(&self.name, &due.name), both(&self.long_name, &due.long_name));
-        let same_title = titles.map(|(own, due)| letters(own) == letters(due));
+        let same_title = titles.map(|_| !self.has_other_title(due));
         match (names, titles) {
             (Some((own, due)), _) if own.eq_ignore_ascii_case(due) => {}
             // A `standard_name` is too little: a day's maximum and minimum have the same one.
@@ -154,13 +180,18 @@ impl Meaning {
         }
         // In the order of their names, so that `lat` and `lon` are `latitude` and `longitude`.
         let [own, others] = [self, due].map(|it| Vec::from_iter(it.grid_hashes.values()));
+        let is_same_grid =
+            own.len() == others.len() && own.iter().zip(&others).all(|(a, b)| exact::agree(a, b));
         ensure!(
             both(&self.grid_digest, &due.grid_digest).is_none_or(|(own, due)| own == due)
-                && (own == others || own.is_empty() || others.is_empty()),
+                && (is_same_grid || own.is_empty() || others.is_empty()),
             Invalid,
             "its coordinates that are too large to keep have other values; \
              store it as another array, {ASSUME_SAME}"
         );
+        let moved =
+            |cause| error!(Invalid, "its {cause}; store it as another array, {ASSUME_SAME}");
+        self.mappings.check(&due.mappings).map_err(moved)?;
         self.check_scale(due).map_err(|cause| error!(Invalid, "its {cause}, {ASSUME_SAME}"))
     }
 
@@ -219,9 +250,21 @@ fn both<'a>(own: &'a Option<String>, due: &'a Option<String>) -> Option<(&'a str
     own.as_deref().zip(due.as_deref())
 }
 
-/// A text without its punctuation. The signs of a comparison are part of what it says.
+/// A text without its punctuation. The signs of a comparison are part of what it says, and so are
+/// the sign and the point of a number.
 fn letters(text: &str) -> String {
-    text.to_lowercase().chars().filter(|&it| it.is_alphanumeric() || "<>≤≥".contains(it)).collect()
+    static NUMBER: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"(?:\B-)?(?:[0-9]+(?:\.[0-9]+)?|\B\.[0-9]+)").expect("the pattern is valid")
+    });
+    // Brackets keep one number apart from the next.
+    let spelt = |number: &Captures| {
+        let (whole, fraction) = number[0].split_once('.').unwrap_or((&number[0], ""));
+        let (sign, whole) = whole.strip_prefix('-').map_or(("", whole), |it| ("minus", it));
+        format!("<{sign}{}point{}>", whole.trim_start_matches('0'), fraction.trim_end_matches('0'))
+    };
+    let text = text.to_lowercase().replace('−', "-");
+    let text = NUMBER.replace_all(&text, spelt);
+    text.chars().filter(|&it| it.is_alphanumeric() || "<>≤≥".contains(it)).collect()
 }
 
 fn flags(attrs: &Attrs) -> BTreeMap<i64, String> {

@@ -4,7 +4,7 @@ use halocline_core::{Coord, CoordValues, DType, Result};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Position, counts,
+    Position, counts, is_alike,
     join::time_units,
     positions,
     time::{MICROSECOND, SECOND},
@@ -103,8 +103,15 @@ pub fn same_but_for_nanoseconds(a: &Coord, b: &Coord) -> bool {
     own.len() == other.len() && own.iter().zip(other).all(is_same)
 }
 
-/// The times of a coordinate that came as float32. Once they are joined to others, their type no
-/// longer shows that.
+/// Whether two coordinates have the same type and units.
+pub fn is_written_alike(a: &Coord, b: &Coord) -> bool {
+    let types = (&a.values, &b.values);
+    matches!(types, (CoordValues::Numbers(a, _), CoordValues::Numbers(b, _)) if a == b)
+        && is_alike(a, b)
+}
+
+/// The times of a coordinate that came as floats. Once they are joined to others, their type and
+/// units may no longer show how they were rounded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rounding {
     /// The first and the last, in seconds of the calendar.
@@ -119,7 +126,9 @@ pub struct Rounding {
 impl Rounding {
     /// That of a part of the coordinate `like`, if it has any.
     pub fn of(part: &Coord, like: &Coord) -> Option<Self> {
-        let CoordValues::Numbers(DType::Float32, _) = part.values else { return None };
+        let CoordValues::Numbers(DType::Float32 | DType::Float64, _) = part.values else {
+            return None;
+        };
         let one = |span: Span| {
             let second = i64::try_from(span.position.0 / SECOND).ok()?;
             let Written { form, error, .. } = span.time?;

@@ -40,11 +40,20 @@ const UNITS: &[(&str, &str, &str)] = &[
     ("t", "tonne", "1000 kg"),
     ("", "micron", "1e-6 m"),
     ("", "knot kt kn", "1852 m h-1"),
+    ("NM", "nmi nmile", "1852 m"),
+    ("mM", "millimolar", "mmol L-1"),
+    ("uM µM μM", "micromolar", "umol L-1"),
+    ("nM", "nanomolar", "nmol L-1"),
+    ("pM", "picomolar", "pmol L-1"),
+    ("", "siemens mho", ""),
     ("Sv", "sverdrup", "1e6 m3 s-1"),
     ("%", "percent percentage", "0.01"),
     ("‰", "permil psu pss ppt ppth", "0.001"),
-    ("", "ppm ppmv", "1e-6"),
-    ("", "ppb ppbv", "1e-9"),
+    ("", "ppm", "1e-6"),
+    ("", "ppb", "1e-9"),
+    // A share of a gas's volume is also one of its moles.
+    ("", "ppmv", "ppm mol mol-1 L L-1"),
+    ("", "ppbv", "ppb mol mol-1 L L-1"),
     ("", "dimensionless unitless nondimensional none fraction", "1"),
 ];
 
@@ -74,6 +83,7 @@ pub fn same_unit(a: &str, b: &str) -> bool {
 
 struct Unit {
     scale: f64,
+    /// A base unit that has cancelled stays, with a power of 0.
     powers: BTreeMap<String, i32>,
 }
 
@@ -92,18 +102,26 @@ impl Unit {
             let total = self.powers.entry(name).or_default();
             *total = total.saturating_add(own.saturating_mul(power));
         }
-        self.powers.retain(|_, power| *power != 0);
         self
     }
 
     fn equals(&self, other: &Self) -> bool {
-        self.powers == other.powers && (self.scale / other.scale - 1.0).abs() < 1e-9
+        // A ratio of masses is not one of moles, though a bare number may be either.
+        let is_ratio_of = |a: &Self, b: &Self| a.powers.keys().all(|it| b.powers.contains_key(it));
+        let is_ratio = self.dimension().next().is_none();
+        self.dimension().eq(other.dimension())
+            && (self.scale / other.scale - 1.0).abs() < 1e-9
+            && (!is_ratio || is_ratio_of(self, other) || is_ratio_of(other, self))
+    }
+
+    fn dimension(&self) -> impl Iterator<Item = (&String, &i32)> {
+        self.powers.iter().filter(|(_, power)| **power != 0)
     }
 }
 
 fn parse(text: &str) -> Option<Unit> {
     /// Spellings of several words, and the one word that each stands for.
-    static PHRASES: LazyLock<[(Regex, &str); 5]> = LazyLock::new(|| {
+    static PHRASES: LazyLock<[(Regex, &str); 7]> = LazyLock::new(|| {
         [
             (
                 r"(?i)(?:\bdeg(?:ree)?s?|[°º])[ _.]*(?:(k)(?:elvin)?|(c)(?:elsius|elcius|entigrade)?|(f)(?:ahrenheit)?|(n)(?:orth)?|(e)(?:ast)?|(w)(?:est)?|(t)(?:rue)?|(s)outh)\b",
@@ -113,6 +131,9 @@ fn parse(text: &str) -> Option<Unit> {
             (r"\(0 ?- ?1\)", "1"),
             (r"(?i)[ _]per[ _]", "/"),
             (r"\*\*", "^"),
+            (r"\b(W|J|N|kg)(m\^?-)", "$1 $2"),
+            // Beside a small letter, a capital S is no second.
+            (r"\b([dmuµμ]?)S([ ./*]+c?m\b)", "${1}siemens$2"),
         ]
         .map(|(pattern, word)| (Regex::new(pattern).expect("the pattern is valid"), word))
     });
@@ -239,9 +260,14 @@ mod tests {
         &["kg m-2", "kg/m²"],
         &["mm/day", "mm d-1"],
         &["mm/hr", "mm h-1"],
-        &["W m-2", "W/m^2", "watt meter-2", "w/m2", "J m-2 s-1"],
+        &["W m-2", "W/m^2", "watt meter-2", "w/m2", "J m-2 s-1", "Wm-2"],
+        &["S m-1", "S/m", "mhos/m", "10 mS/cm"],
+        &["s m-1", "s/m"],
+        &["mM", "mol m-3"],
+        &["nm"],
+        &["NM", "nmi"],
         &["J m-2"],
-        &["1", "1.0", "dimensionless", "kg kg-1", "(0 - 1)", "fraction"],
+        &["1", "1.0", "dimensionless", "(0 - 1)", "fraction"],
         &["%", "percent", "0.01"],
         &["psu", "PSU", "1e-3", "0.001", "PSS-78", "g/kg"],
         &["mmol m-3", "umol/L", "µmol l-1"],
@@ -252,6 +278,18 @@ mod tests {
         &["DU", "du"],
         &["[odd"],
     ];
+
+    #[test]
+    fn a_ratio_agrees_with_a_bare_number_but_not_with_a_ratio_of_something_else() {
+        let ratios = ["kg kg-1", "mol/mol", "m3 m-3"];
+        for a in ratios {
+            assert!(same_unit(a, "1") && same_unit("fraction", a));
+            assert_eq!(ratios.map(|b| same_unit(a, b)), ratios.map(|b| a == b));
+        }
+        let others = ["umol/mol", "uL/L", "ppm", "mg/kg"];
+        assert_eq!(others.map(|it| same_unit("ppmv", it)), [true, true, true, false]);
+        assert!(same_unit("g/g", "kg kg-1") && !same_unit("ml/l", "g/kg"));
+    }
 
     #[test]
     fn spellings_of_one_unit_agree_and_no_others_do() {

@@ -48,6 +48,11 @@ pub trait Files: Send + Sync {
         Ok(Vec::new())
     }
 
+    /// Whether a path is in the tree at all. What lies beyond is none of the reader's business.
+    fn reaches(&self, _: &Path) -> bool {
+        true
+    }
+
     /// Whether each read at this path is a request to a server.
     fn is_remote(&self, _: &Path) -> bool {
         false

@@ -12,7 +12,7 @@ use halocline_core::{Digest, Error, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{Blob, Entry, Files, Stamp, changed, fault, panics::contain};
+use super::{Blob, Entry, Files, Kind, Stamp, changed, fault, panics::contain};
 
 /// The stamp of each file that a variable is made of, by a hash of its path.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -51,6 +51,16 @@ impl Pinned {
         within.try_for_each(|path| self.open(path).map(drop))
     }
 
+    /// Fails if one of the files that a listing gives has been taken for absent.
+    fn check_listed(&self, mut listed: impl Iterator<Item: AsRef<Path>>) -> io::Result<()> {
+        let seen = self.seen.lock();
+        let missed = listed.find(|path| seen.get(path.as_ref()) == Some(&None)).map(|path| {
+            let path = path.as_ref().display();
+            io::Error::other(format!("{path} is listed but was not found, so {}", changed()))
+        });
+        noted(&self.failure, missed.map_or(Ok(()), Err))
+    }
+
     /// A hash of the state in which each path that has been opened was found.
     pub fn state(&self) -> Digest {
         Digest::of_value(&Vec::from_iter(
@@ -84,7 +94,9 @@ impl Files for Pinned {
     }
 
     fn list(&self, folder: &Path) -> io::Result<Vec<Entry>> {
-        noted(&self.failure, self.files.list(folder))
+        let entries = noted(&self.failure, self.files.list(folder))?;
+        let files = entries.iter().filter(|entry| entry.kind == Kind::File);
+        self.check_listed(files.map(|entry| folder.join(&entry.name))).map(|()| entries)
     }
 
     fn resolve(&self, folder: &Path) -> io::Result<PathBuf> {
@@ -92,7 +104,8 @@ impl Files for Pinned {
     }
 
     fn walk(&self, folder: &Path) -> io::Result<Vec<(PathBuf, Stamp)>> {
-        noted(&self.failure, self.files.walk(folder))
+        let files = noted(&self.failure, self.files.walk(folder))?;
+        self.check_listed(files.iter().map(|(path, _)| path)).map(|()| files)
     }
 
     fn is_remote(&self, path: &Path) -> bool {

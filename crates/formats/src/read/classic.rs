@@ -200,9 +200,12 @@ impl File for Classic {
             format!("it holds {} records and its header counts {counted}", counted + self.uncounted)
         });
         // A new record is filled as a whole, and is what NetCDF-4 would leave as absent chunks.
-        let has_maps = stored.is_record_var && variable.shape.len() > 1;
+        // One cell of it may truly be missing, unless that is its label.
+        let is_never_missing = variable.shape.len() > 1 || variable.dims == [variable.name()];
         let is_fill_a_gap = unwritten::is_fill_unnamed(variable, dtype)
-            || has_maps && variable.attrs.contains_key("_FillValue");
+            || stored.is_record_var
+                && is_never_missing
+                && variable.attrs.contains_key("_FillValue");
         let lacks_end = variable.has_steps()
             && is_fill_a_gap
             && unwritten::ends_in_fill(&self.numbers(variable, dtype)?, variable, dtype)?;

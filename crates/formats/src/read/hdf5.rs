@@ -6,9 +6,10 @@ use bytemuck::Pod;
 use bytes::Bytes;
 use halocline_core::{DType, Region, Result};
 use hdf5_reader::{
-    Dataset, Datatype, FilterRegistry, H5Type, Hdf5File, SliceInfo, SliceInfoElem,
+    Attribute, Dataset, Datatype, FilterRegistry, H5Type, Hdf5File, SliceInfo, SliceInfoElem,
     error::Error,
     filters::{FILTER_DEFLATE, FILTER_SHUFFLE, deflate, shuffle},
+    messages::datatype::VarLenKind,
 };
 use netcdf_reader::{NcOpenOptions, nc4::attributes::is_internal_attribute};
 use serde_json::Value;
@@ -144,19 +145,39 @@ pub fn restore_attributes(cells: &Dataset, variable: &mut Variable) -> Result<()
         if variable.attrs.contains_key(&name) || is_internal_attribute(&name) {
             continue;
         }
-        if matches!(attribute.datatype, Datatype::String { .. }) {
-            let text = String::from_utf8_lossy(&attribute.raw_data);
-            variable.attrs.insert(name, text.trim_end_matches('\0').into());
+        if let Some(text) = lossy_text(&attribute) {
+            variable.attrs.insert(name, text.into());
         } else if is_half(&attribute.datatype) {
             let halves = attribute.read_1d().map_err(damaged)?;
             let values = halves.into_iter().map(|Half(x)| float(x.into())).collect();
             variable.attrs.insert(name.clone(), one_or_many(values));
             variable.attr_types.insert(name, DType::Float32);
-        } else if cf::decides_values(&name) && matches!(variable.content, Content::Numbers(_)) {
+        } else if (cf::decides_values(&name) || is_scale(&attribute))
+            && matches!(variable.content, Content::Numbers(_))
+        {
             variable.content = Content::Other(format!("{:?} of {name}", attribute.datatype));
         }
     }
     Ok(())
+}
+
+/// Whether it says what a variable's numbers count.
+fn is_scale(attribute: &Attribute) -> bool {
+    ["units", "calendar"].contains(&&*attribute.name) && !attribute.shape.contains(&0)
+}
+
+/// An attribute's text, with a mark for each byte that is not UTF-8, as netCDF4 gives it.
+pub fn lossy_text(attribute: &Attribute) -> Option<String> {
+    // The library gives the bytes of a single string of variable length, and else references, in
+    // which there are zeros.
+    let text = String::from_utf8_lossy(&attribute.raw_data);
+    match attribute.datatype {
+        Datatype::String { .. } => Some(text.trim_end_matches('\0').into()),
+        Datatype::VarLen { kind: VarLenKind::String, .. } if !text.contains('\0') => {
+            Some(text.into())
+        }
+        _ => None,
+    }
 }
 
 /// A float of an attribute. JSON has NaN and the infinities only as text.

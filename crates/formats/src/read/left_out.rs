@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     cf::{self, Meaning, Ranges},
-    grid,
+    exact, grid,
     numbers::{cast, cells},
 };
 
@@ -40,10 +40,8 @@ pub fn note(
         let summarise = || -> Result<_> {
             let decoder = dataset.decoder(coord, Ranges::Ignore)?;
             let stored = dataset.file.numbers(coord, decoder.declared)?;
-            // As float32, so that its own type does not matter.
             let read = |region: &Region| {
-                let cells = decoder.decode(stored.read(region)?.into())?.cells;
-                Ok(cast(cells, decoder.dtype, DType::Float32))
+                Ok((decoder.dtype, decoder.decode(stored.read(region)?.into())?.cells))
             };
             Ok((ends(&coord.shape, read)?, hash(&coord.shape, read)?))
         };
@@ -63,28 +61,39 @@ pub fn note(
 /// The hash that a coordinate of this shape would have if it were left out.
 pub fn hash_of_kept(coord: &Coord, shape: &[u64]) -> Option<String> {
     let read = |slab: &Region| match coord.values.select(&Region::of_shape(shape), slab) {
-        CoordValues::Numbers(dtype, bytes) => Ok(cast(bytes.into(), dtype, DType::Float32)),
+        CoordValues::Numbers(dtype, bytes) => Ok((dtype, bytes.into())),
         CoordValues::Text(_) => Err(()),
     };
-    hash(shape, read).ok().map(|hash| hash.to_string())
+    hash(shape, read).ok()
 }
 
-fn hash<E>(shape: &[u64], read: impl Fn(&Region) -> Result<Vec<u8>, E>) -> Result<Digest, E> {
+type Cells = (DType, Vec<u8>);
+
+/// As float32, so that their own type does not matter.
+fn rounded((dtype, bytes): Cells) -> Vec<u8> {
+    cast(bytes, dtype, DType::Float32)
+}
+
+fn hash<E>(shape: &[u64], read: impl Fn(&Region) -> Result<Cells, E>) -> Result<String, E> {
     let (whole, sides) = (Region::of_shape(shape), grid::rows(shape, 1, SLAB_CELLS));
     let slab = |slab: Region| {
-        let bytes = read(&slab)?;
+        let (dtype, bytes) = read(&slab)?;
+        let (exact, bytes) = (exact::hash(dtype, &bytes), rounded((dtype, bytes)));
         let plain = cells::<f32>(&bytes).map(|x| if x.is_nan() { f32::NAN } else { x + 0.0 });
-        Ok(Digest::of(bytemuck::cast_slice(&plain.collect::<Vec<_>>())))
+        Ok((Digest::of(bytemuck::cast_slice(&plain.collect::<Vec<_>>())), exact))
     };
-    Ok(Digest::of_value(&grid::pieces(&whole, &sides).map(slab).collect::<Result<Vec<_>, E>>()?))
+    let (rounded, exact): (Vec<_>, Vec<_>) =
+        grid::pieces(&whole, &sides).map(slab).collect::<Result<_, E>>()?;
+    let exact = exact.into_iter().collect::<Option<Vec<_>>>();
+    Ok(exact::join(Digest::of_value(&rounded), exact.map(|slabs| Digest::of_value(&slabs))))
 }
 
 /// The first and the last cells, which are all that arrays from before 0.3.0 can be compared by.
-fn ends(shape: &[u64], read: impl Fn(&Region) -> Result<Vec<u8>>) -> Result<Vec<u8>> {
+fn ends(shape: &[u64], read: impl Fn(&Region) -> Result<Cells>) -> Result<Vec<u8>> {
     let side =
         |axis: usize| if axis + 1 == shape.len() { shape[axis].min(SAMPLE_CELLS) } else { 1 };
     let axes = || shape.iter().enumerate();
     let first: Region = axes().map(|(axis, _)| 0..side(axis)).collect();
     let last: Region = axes().map(|(axis, &len)| len - side(axis)..len).collect();
-    Ok([read(&first)?, read(&last)?].concat())
+    Ok([read(&first)?, read(&last)?].map(rounded).concat())
 }

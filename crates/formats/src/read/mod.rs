@@ -53,6 +53,7 @@ use self::{
     zarr::Scope,
 };
 use crate::{
+    LaterMeanings, Meaning,
     cf::{self, Decoded, Decoder, NOT_A_TIME, Ranges},
     files::{Blob, Files, Pinned, Pins, changed, fault},
     grid,
@@ -153,6 +154,7 @@ impl Description {
                 Some(records) => records::restore(records, &mut labels),
                 None => Some(variable.name().to_owned()).filter(|name| !name.is_empty()),
             };
+            note_mappings(&dataset, variable, &mut labels)?;
             let (root, pins) = (root.clone(), Arc::new(pins));
             let &Variable { ref path, has_rounded_attrs, .. } = variable;
             let address = Address { root, variable: path.clone(), pins, ranges, has_rounded_attrs };
@@ -172,6 +174,15 @@ impl Description {
         };
         watched.vouch(read)
     }
+}
+
+/// Records a variable's grid mappings, which its array does not keep, for later parts to agree with.
+fn note_mappings(dataset: &Dataset, variable: &Variable, labels: &mut Labels) -> Result<()> {
+    let mappings = roles::mappings(dataset, variable)?.into_iter().map(|it| &it.attrs);
+    let mut record = LaterMeanings::read(&labels.attrs);
+    record.note_variable(Meaning::default().mapped_by(mappings), &Meaning::of_labels(None, labels));
+    record.write(&mut labels.attrs);
+    Ok(())
 }
 
 /// Dates and durations of int64 have to become floats only if some are missing, so it looks.

@@ -11,10 +11,16 @@ use serde_json::Value;
 use super::dataset::{Content, Variable};
 
 /// The attribute that the library gives a store's root, in either of its modes.
-pub const SIGNATURE: &str = "_NCProperties";
+const SIGNATURE: &str = "_NCProperties";
 
 /// A whole marker below this is taken as exact. Real cells may lie as near to -1 as its rounding.
 const EXACT_BELOW: f64 = 100.0;
+
+/// Whether the library wrote a group. Other writers copy the attribute from NetCDF files, in which it
+/// names HDF5.
+pub fn is_signed(attrs: &Attrs) -> bool {
+    attrs.get(SIGNATURE).and_then(Value::as_str).is_some_and(|it| it.contains("nczarr="))
+}
 
 /// Mends the attributes of an array if the library wrote it, as its own records show or the
 /// [`SIGNATURE`] of a group above it.

@@ -23,7 +23,9 @@ use netcdf_reader::{
     NcMetadataMode::Lossy,
     NcOpenOptions, NcType,
     nc4::{
-        attributes::{extract_group_attributes, extract_variable_attributes},
+        attributes::{
+            extract_group_attributes, extract_variable_attributes, is_internal_attribute,
+        },
         types::hdf5_to_nc_type,
     },
 };
@@ -146,7 +148,17 @@ fn walk(hdf5: &Hdf5File) -> Result<(Groups, Vec<Member>)> {
 /// the rest if they cannot be read.
 fn group_attrs(hdf5: &Hdf5File, group: &Group) -> Result<Attrs> {
     match extract_group_attributes(group, Lossy) {
-        Ok(all) => Ok(netcdf::attrs(&all)),
+        Ok(all) => {
+            let mut attrs = netcdf::attrs(&all);
+            for attribute in group.attributes().map_err(damaged)? {
+                if let Some(text) = hdf5::lossy_text(&attribute)
+                    && !is_internal_attribute(&attribute.name)
+                {
+                    attrs.entry(attribute.name).or_insert(text.into());
+                }
+            }
+            Ok(attrs)
+        }
         Err(_) if lacks_attribute(hdf5, group, "coordinates") == Some(true) => Ok(Attrs::new()),
         Err(cause) => Err(damaged(cause)),
     }

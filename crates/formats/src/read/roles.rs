@@ -125,6 +125,17 @@ pub fn bounded<'a>(dataset: &'a Dataset, bounds: &Variable) -> Option<&'a Variab
     })
 }
 
+/// The grid mappings that a variable names.
+pub fn mappings<'a>(dataset: &'a Dataset, of: &Variable) -> Result<Vec<&'a Variable>> {
+    let (existing, words) = (existing(dataset), cf::text(&of.attrs, "grid_mapping"));
+    let words = words.unwrap_or_default().split([' ', ':']).filter(|word| !word.is_empty());
+    let paths = BTreeSet::from_iter(words.filter_map(|word| resolve(&existing, of.group(), word)));
+    match paths.iter().find_map(|path| dataset.damaged.get(path)) {
+        Some(cause) => Err(cause.clone()),
+        None => Ok(dataset.variables.iter().filter(|it| paths.contains(&it.path)).collect()),
+    }
+}
+
 /// As in xarray, what any variable of a group calls a coordinate is one for all of them. Only the
 /// groups that are `heard` count.
 pub fn coordinate_paths(dataset: &Dataset, heard: impl Fn(&str) -> bool) -> BTreeSet<String> {

@@ -33,19 +33,14 @@ const HELD_BYTES: u64 = 4 << 20;
 
 /// The file or store that `path` is or lies in, and the path within it.
 pub fn find(files: &dyn Files, path: &Path) -> io::Result<(PathBuf, String)> {
-    // A folder above an allowed one is none of the reader's business.
-    let is_file = |path: &Path| match files.open(path) {
-        Err(cause) if cause.kind() == io::ErrorKind::PermissionDenied => Ok(false),
-        file => file.map(|file| file.is_some()),
-    };
     let has = |folder: &Path, [new, old]: [&str; 2]| {
-        Ok::<_, io::Error>(is_file(&folder.join(new))? || is_file(&folder.join(old))?)
+        Ok::<_, io::Error>(has_file(files, folder, new)? || has_file(files, folder, old)?)
     };
     if files.open(path)?.is_some() {
         return Ok((path.to_owned(), String::new()));
     }
     if !files.list(path)?.is_empty() {
-        if !has(path, ["zarr.json", ".zarray"])? && !is_file(&path.join(".zgroup"))? {
+        if !has(path, ["zarr.json", ".zarray"])? && !has_file(files, path, ".zgroup")? {
             return Ok((files.resolve(path)?, String::new()));
         }
         // An array's coordinates are beside it, or in any group above: first along the path as it
@@ -64,12 +59,30 @@ pub fn find(files: &dyn Files, path: &Path) -> io::Result<(PathBuf, String)> {
         let (root, outer) = climb(&files.resolve(top)?)?;
         return Ok((root, child(&outer, &inner)));
     }
-    for outer in path.ancestors().skip(1) {
-        if is_file(outer)? {
+    for outer in path.ancestors().skip(1).take_while(|outer| files.reaches(outer)) {
+        if files.open(outer)?.is_some() {
             return Ok((outer.to_owned(), within(outer, path)));
         }
     }
     Err(io::Error::other("there is no such file, or it is an empty folder"))
+}
+
+/// Whether a folder has a file of Zarr's metadata. A refusal says that it has none only if the
+/// folder's listing agrees.
+fn has_file(files: &dyn Files, folder: &Path, name: &str) -> io::Result<bool> {
+    let path = folder.join(name);
+    if !files.reaches(&path) {
+        return Ok(false);
+    }
+    let is_unlisted = || files.list(folder).is_ok_and(|all| all.iter().all(|it| it.name != *name));
+    match files.open(&path) {
+        Ok(file) => Ok(file.is_some()),
+        Err(cause) if cause.kind() == io::ErrorKind::PermissionDenied && is_unlisted() => Ok(false),
+        Err(cause) => {
+            let need = "is needed to find the store's coordinates";
+            Err(io::Error::new(cause.kind(), format!("{} {need}: {cause}", path.display())))
+        }
+    }
 }
 
 /// Where the keys are.

@@ -83,7 +83,7 @@ pub fn open(store: Store, scope: Scope) -> Result<Dataset> {
                     paths.filter(|(name, it)| !name.starts_with('.') || is_within(wanted, it));
                 unseen.extend(shown.map(|(_, path)| path));
                 folders.push(path.clone());
-                signed.extend(attrs.contains_key(nczarr::SIGNATURE).then(|| path.clone()));
+                signed.extend(nczarr::is_signed(&attrs).then(|| path.clone()));
                 groups.insert(path, attrs);
             }
             Ok(Node::Group(_)) => folders.push(path),
@@ -120,6 +120,12 @@ fn lost_coordinates(
     let mut due = roles::coordinate_paths(dataset, |_| true);
     for variable in &dataset.variables {
         due.extend(variable.dims.iter().map(|dim| child(variable.group(), dim)));
+    }
+    // Without its attributes, an array of version 2 would be no coordinate. Listing its folder fails
+    // if they are there after all.
+    for bare in dataset.variables.iter().filter(|it| it.attrs.is_empty() && due.contains(&it.path))
+    {
+        store.folders(&bare.path).map_err(|cause| error!(Invalid, "{}/: {cause}", bare.path))?;
     }
     let mut lost = Vec::new();
     for path in folders.iter().chain(dead_links).filter(|&path| due.contains(path)) {

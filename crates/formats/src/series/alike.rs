@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{Header, agree, lacking, order::misfit};
 use crate::{
     cf::{self, ASSUME_SAME, Meaning},
+    exact,
     numbers::{cast, cells},
 };
 
@@ -22,14 +23,16 @@ pub struct GridCoord {
     hash: Digest,
     /// The same once they are rounded to float32, if they are floats other than times.
     rounded: Option<Digest>,
+    /// The same with no rounding at all, if they are whole numbers.
+    exact: Option<Digest>,
     is_float32: bool,
     meaning: Meaning,
 }
 
 impl GridCoord {
     pub fn of(coord: &Coord) -> Self {
-        let (hash, rounded) = match &coord.values {
-            CoordValues::Text(names) => (Digest::of_value(&(&coord.dims, names)), None),
+        let (hash, rounded, exact) = match &coord.values {
+            CoordValues::Text(names) => (Digest::of_value(&(&coord.dims, names)), None, None),
             CoordValues::Numbers(dtype, bytes) => {
                 let wide = cast(bytes.to_vec(), *dtype, DType::Float64);
                 let hash = |round: fn(f64) -> f64| {
@@ -38,7 +41,11 @@ impl GridCoord {
                     Digest::of_value(&(&coord.dims, Digest::of(bytemuck::cast_slice(&values))))
                 };
                 let may_round = dtype.is_float() && !cf::counts_time(coord);
-                (hash(|x| x), may_round.then(|| hash(|x| f64::from(x as f32))))
+                (
+                    hash(|x| x),
+                    may_round.then(|| hash(|x| f64::from(x as f32))),
+                    exact::hash(*dtype, bytes),
+                )
             }
         };
         let is_float32 = matches!(coord.values, CoordValues::Numbers(DType::Float32, _));
@@ -46,6 +53,7 @@ impl GridCoord {
             name: coord.name.clone(),
             hash,
             rounded,
+            exact,
             is_float32,
             meaning: Meaning::of_coord(coord),
         }
@@ -54,7 +62,10 @@ impl GridCoord {
     /// A latitude of 50.1 is the same in a float32 file and in a float64 one.
     fn agrees(&self, other: &Self) -> bool {
         let is_rounded = (self.is_float32 || other.is_float32) && self.rounded.is_some();
-        self.hash == other.hash || is_rounded && self.rounded == other.rounded
+        match self.exact.zip(other.exact) {
+            Some((own, due)) => own == due && self.hash == other.hash,
+            None => self.hash == other.hash || is_rounded && self.rounded == other.rounded,
+        }
     }
 }
 

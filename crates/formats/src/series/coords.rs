@@ -68,7 +68,7 @@ pub fn join(
         let steps: Vec<_> = headers.iter().map(|it| it.schema.region.len(axis) as usize).collect();
         coords.push(interleave(chained, &first.schema, &steps, dim)?);
     }
-    if headers.len() > 1
+    if (headers.len() > 1 || key.is_some())
         && let Some(key) =
             key.map_or_else(|| key::find(&first.own, &coords, dim), |it| Ok(Some(it.clone())))?
     {
@@ -76,7 +76,7 @@ pub fn join(
         Keys([(dim.into(), key)].into()).write(&mut labels.attrs);
     }
     note_incomplete(headers, &coords, &mut labels.attrs);
-    later_meanings(headers, &coords).write(&mut labels.attrs);
+    later_meanings(&labels.attrs, headers, &coords).write(&mut labels.attrs);
     labels.coords = coords;
     room::make_room(&mut labels, dim);
     Ok(labels)
@@ -117,9 +117,9 @@ fn note_incomplete(headers: &[Header], kept: &[Coord], attrs: &mut Attrs) {
     }
 }
 
-/// The labels that later files have and the first lacks.
-fn later_meanings(headers: &[Header], coords: &[Coord]) -> LaterMeanings {
-    let mut later = LaterMeanings::default();
+/// The first file's record, in its attributes, with the labels that later files have and it lacks.
+fn later_meanings(first: &Attrs, headers: &[Header], coords: &[Coord]) -> LaterMeanings {
+    let mut later = LaterMeanings::read(first);
     headers.iter().for_each(|header| later.note_rounding(&header.own, coords));
     for header in &headers[1..] {
         later.note_variable(header.meaning.clone(), &headers[0].meaning);

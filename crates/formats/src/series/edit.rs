@@ -22,6 +22,7 @@ use super::{
 };
 use crate::{
     cf::{self, ASSUME_SAME, Meaning},
+    exact,
     read::hash_of_kept,
 };
 
@@ -110,7 +111,7 @@ impl<'a> Labelled<'a> {
             let Some(due) = other.grid_hash(&coord.name) else { continue };
             let shape = coord.project(self.schema, &self.schema.region)?.shape();
             ensure!(
-                hash_of_kept(coord, &shape).is_some_and(|own| own == due),
+                hash_of_kept(coord, &shape).is_some_and(|own| exact::agree(&own, due)),
                 Invalid,
                 "its coordinate {:?} has other values; store it as another array, {ASSUME_SAME}",
                 coord.name
@@ -120,7 +121,7 @@ impl<'a> Labelled<'a> {
     }
 
     pub(super) fn meaning(self) -> Meaning {
-        Meaning::of(self.variable, &self.labels.attrs)
+        Meaning::of_labels(self.variable, self.labels)
     }
 
     fn part(self) -> Part<'a> {

@@ -11,7 +11,7 @@ use halocline_core::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Series, agree,
+    LaterMeanings, Series, agree,
     alike::{self, GridCoord},
     coords, order, room,
 };
@@ -85,6 +85,11 @@ pub struct Header {
 }
 
 impl Header {
+    /// The path by which it was asked for.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     /// Fails if its files have changed since a header with this fingerprint was read.
     pub fn check_files(&self, earlier: Digest) -> Result<()> {
         if self.fingerprint() == earlier {
@@ -123,7 +128,7 @@ impl Survey {
         Ok(Self { paths, question })
     }
 
-    /// Orders and checks the files, given every header. Gives the array's labels too.
+    /// Orders and checks the files, given their headers in the order of `paths`. Gives the array's labels too.
     pub fn finish(self, files: &Arc<dyn Files>, headers: Vec<Header>) -> Result<(Series, Labels)> {
         self.question.join(files, headers)
     }
@@ -220,7 +225,8 @@ impl Question {
 
     fn header(&self, path: &Path, file: Description) -> Result<Header> {
         let Description { address, mut schema, mut stored_chunks, packing, labels, .. } = file;
-        let meaning = Meaning::of(file.variable.as_deref(), &labels.attrs);
+        let meaning = Meaning::of_labels(file.variable.as_deref(), &labels);
+        let meaning = LaterMeanings::read(&labels.attrs).of_variable(meaning);
         let left_out = room::left_out(&labels.attrs).map(Into::into).collect();
         let digest = Digest::of_value(&labels);
         let new_axis = match self.dim.as_deref() {

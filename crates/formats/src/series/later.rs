@@ -2,7 +2,8 @@
 //!
 //! An array with no units takes cells in any. Once it has taken some in pascals, it must refuse
 //! hectopascals. Its attributes cannot record that, since the units of its first cells are still
-//! unknown, so the record is an attribute that users never see.
+//! unknown, so the record is an attribute that users never see. It also has the grid mapping,
+//! which a file keeps in a variable of its own.
 
 mod unkept;
 
@@ -23,6 +24,10 @@ pub struct LaterMeanings {
     /// The times that came as float32, of each coordinate that now has another type.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     rounded: BTreeMap<String, Rounding>,
+    /// The times that came as float64, of each coordinate that now writes them in another way. They
+    /// are kept apart, since they are far less uncertain.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    rewritten: BTreeMap<String, Rounding>,
     #[serde(default, skip_serializing_if = "Unkept::is_empty")]
     pub(super) unkept: Unkept,
 }
@@ -58,7 +63,7 @@ impl LaterMeanings {
     }
 
     /// Records what a part says of the variable, beyond what the array itself does.
-    pub(super) fn note_variable(&mut self, part: Meaning, array: &Meaning) {
+    pub(crate) fn note_variable(&mut self, part: Meaning, array: &Meaning) {
         self.variable.complete(&part.beyond(array));
     }
 
@@ -80,28 +85,29 @@ impl LaterMeanings {
     /// Records how a part's times were rounded, if the joined coordinate no longer shows that.
     pub(super) fn note_rounding(&mut self, part: &[Coord], joined: &[Coord]) {
         for coord in joined {
-            if !matches!(coord.values, CoordValues::Numbers(DType::Float32, _))
-                && let Some(own) = part.iter().find(|own| own.name == coord.name)
-                && let Some(rounding) = Rounding::of(own, coord)
-            {
-                self.add_rounding(&coord.name, rounding);
-            }
+            let Some(own) = part.iter().find(|own| own.name == coord.name) else { continue };
+            let is_single =
+                |it: &Coord| matches!(it.values, CoordValues::Numbers(DType::Float32, _));
+            let record = match (is_single(own), is_single(coord)) {
+                (true, false) => &mut self.rounded,
+                (false, false) if !cf::is_written_alike(own, coord) => &mut self.rewritten,
+                _ => continue,
+            };
+            Rounding::of(own, coord).into_iter().for_each(|it| add(record, &coord.name, it));
         }
     }
 
     /// Takes over what another record says of rounded times.
     pub(super) fn take_rounding(&mut self, other: &Self) {
-        other.rounded.iter().for_each(|(name, &rounding)| self.add_rounding(name, rounding));
-    }
-
-    fn add_rounding(&mut self, name: &str, more: Rounding) {
-        self.rounded.entry(name.into()).and_modify(|it| *it = it.and(more)).or_insert(more);
+        other.rounded.iter().for_each(|(name, &it)| add(&mut self.rounded, name, it));
+        other.rewritten.iter().for_each(|(name, &it)| add(&mut self.rewritten, name, it));
     }
 
     /// As [`cf::spans`], with the uncertainty that each label came with.
     pub(super) fn spans(&self, coord: &Coord, like: &Coord) -> Result<Vec<Span>> {
         let mut spans = cf::spans(coord, like)?;
-        if let Some(rounding) = self.rounded.get(&coord.name) {
+        for rounding in [&self.rewritten, &self.rounded].iter().filter_map(|it| it.get(&coord.name))
+        {
             spans.iter_mut().for_each(|span| rounding.widen(span));
         }
         Ok(spans)
@@ -114,4 +120,8 @@ impl LaterMeanings {
             self.coords.entry(name.clone()).or_default().complete(meaning);
         }
     }
+}
+
+fn add(record: &mut BTreeMap<String, Rounding>, name: &str, more: Rounding) {
+    record.entry(name.into()).and_modify(|it| *it = it.and(more)).or_insert(more);
 }

@@ -18,7 +18,10 @@ mod reader;
 pub(crate) mod room;
 mod source;
 
-use std::{ops::Range, path::PathBuf};
+use std::{
+    ops::Range,
+    path::{Path, PathBuf},
+};
 
 pub(crate) use agree::gather;
 pub use edit::{Appended, Labelled};
@@ -76,6 +79,11 @@ impl Series {
         let members = self.members[self.holders(region)].iter();
         let states: Vec<_> = members.map(|it| (it.address.fingerprint(), &it.span)).collect();
         Digest::by_names(&(region, self.schema.dtype, self.axis, self.is_stacked, states))
+    }
+
+    /// The first of the files that hold a region.
+    pub fn first_path(&self, region: &Region) -> &Path {
+        &self.members[self.holders(region).start].path
     }
 
     /// The packings of the files that hold some of a region, in order.

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     cf::{self, ASSUME_SAME, SECOND, Ticks},
+    exact,
     numbers::{cast, cells},
     series::{Labelled, agree},
 };
@@ -56,7 +57,7 @@ impl Unkept {
     pub fn check_places(&self, new: &Self) -> Result<()> {
         for (name, own) in &new.places {
             ensure!(
-                self.places.get(name).is_none_or(|due| due == own),
+                self.places.get(name).is_none_or(|due| exact::agree(own, due)),
                 Invalid,
                 "its coordinate {name:?} has other values than an earlier part's; store it as \
                  another array, {ASSUME_SAME}"
@@ -114,13 +115,14 @@ fn ends(time: &Coord) -> Option<[Instant; 2]> {
 
 /// A level of 0.1 is the same level in a float32 file and in a float64 one.
 fn hash(coord: &Coord) -> String {
-    let digest = match &coord.values {
-        CoordValues::Text(names) => Digest::of_value(names),
+    match &coord.values {
+        CoordValues::Text(names) => Digest::of_value(names).to_string(),
         CoordValues::Numbers(dtype, bytes) => {
             let wide = cast(bytes.to_vec(), *dtype, DType::Float64);
             let plain = |x: f64| if x.is_nan() { f32::NAN } else { x as f32 + 0.0 };
-            Digest::of(bytemuck::cast_slice(&Vec::from_iter(cells(&wide).map(plain))))
+            let rounded =
+                Digest::of(bytemuck::cast_slice(&Vec::from_iter(cells(&wide).map(plain))));
+            exact::join(rounded, exact::hash(*dtype, bytes))
         }
-    };
-    digest.to_string()
+    }
 }

@@ -1,0 +1,198 @@
+"""An import takes the files that were named, in their order, and joins nothing that differs."""
+
+import os
+from collections.abc import Iterator
+from fractions import Fraction
+from pathlib import Path
+from typing import Any
+
+import h5py
+import netCDF4
+import numpy as np
+import pytest
+import xarray as xr
+
+import halocline
+from importing import READERS, Importer, importer
+from support import fresh
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Importer]:
+    with importer(tmp_path_factory.mktemp("apart")) as running:
+        yield running
+
+
+def day(number: float, name: str = "sst", **attrs: object) -> xr.Dataset:
+    time = ("time", [number], {"units": "days since 2026-01-01"})
+    return xr.Dataset({name: (("time", "x"), np.full((1, 2), 1.0), attrs)}, {"time": time})
+
+
+def saved(site: Importer, *files: xr.Dataset) -> list[Path]:
+    """The files, in a folder of their own and in the order of their names."""
+    (folder := site.path()).mkdir()
+    paths = [folder / f"{index:03}.nc" for index in range(len(files))]
+    for file, path in zip(files, paths, strict=True):
+        file.to_netcdf(path)
+    return paths
+
+
+def assert_never_joined(site: Importer, paths: list[Path], cause: str) -> None:
+    name = site.load(paths[0]).name
+    for reader in READERS:
+        assert cause in site.refusal(f"{reader}{paths[0].parent}/*.nc")
+        assert cause in site.refusal(f"{reader}{paths[1]}", "--append-dim", "time", name=name)
+
+
+def test_the_nodes_join_unlabelled_files_as_they_are_listed(site: Importer) -> None:
+    paths = saved(site, *(xr.Dataset({"sst": ("step", [step])}) for step in range(260)))
+    array = site.load(f"file://{paths[0].parent}/*.nc", "--concat-dim", "step", "--key", "none")
+    assert array.read().tolist() == list(range(260))
+
+
+def test_a_caret_leaves_files_out(site: Importer) -> None:
+    paths = saved(site, *map(day, range(3)))
+    days = site.load(f"{paths[0].parent}/00[^1].nc").to_xarray().time.dt.day
+    assert days.values.tolist() == [1, 3]
+
+
+def in_zone(number: int, zone: int) -> xr.Dataset:
+    mapping = {
+        "grid_mapping_name": "transverse_mercator",
+        "longitude_of_central_meridian": 6.0 * zone - 183,
+    }
+    return day(number, grid_mapping="crs").assign(crs=((), 0, mapping))
+
+
+def test_maps_in_other_projections_are_refused(site: Importer) -> None:
+    cause = "longitude_of_central_meridian = 9.0, not 3.0"
+    assert_never_joined(site, saved(site, in_zone(0, 31), in_zone(1, 32)), cause)
+
+    *same, third, other = saved(site, *map(in_zone, range(4), [31, 31, 31, 32]))
+    name = site.load(f"{same[0].parent}/00[01].nc").name
+    site.cluster.run("import", third, name, "--append-dim", "time")
+    assert cause in site.refusal(other, "--append-dim", "time", name=name)
+    with pytest.raises(halocline.Invalid, match=cause):
+        site.client.put(name, in_zone(3, 32).set_coords("crs").sst, append_dim="time")
+
+
+@pytest.mark.parametrize("depths", [("1.0", "10"), ("-2", "2"), ("1-20", "12-0"), (".5", "5")])
+def test_titles_with_other_numbers_differ(site: Importer, depths: tuple[str, str]) -> None:
+    files = [day(n, f"temp{n}", long_name=f"At {depth} m") for n, depth in enumerate(depths)]
+    assert_never_joined(site, saved(site, *files), "its variable is")
+
+
+def test_titles_with_the_same_numbers_agree(site: Importer) -> None:
+    titles = ["2-m temperature", "2.0 m Temperature", "2m temperature."]
+    paths = saved(site, *(day(n, f"t{n}", long_name=it) for n, it in enumerate(titles)))
+    assert site.load(f"{paths[0].parent}/*.nc").shape == (3, 2)
+
+
+def test_another_variable_is_refused_though_it_has_the_arrays_name(site: Importer) -> None:
+    name = fresh()
+    first, raw = saved(site, day(0, long_name="Adjusted"), day(1, name, long_name="Raw"))
+    site.cluster.run("import", first, name)
+    assert "its variable is" in site.refusal(raw, "--append-dim", "time", name=name)
+
+
+def test_a_share_of_mass_is_not_one_of_moles(site: Importer) -> None:
+    paths = saved(site, day(0, units="kg kg-1"), day(1, units="mol mol-1"))
+    assert_never_joined(site, paths, "its units are")
+
+
+def test_units_in_latin1_are_kept_whatever_their_kind_of_string(site: Importer) -> None:
+    paths = saved(site, day(0), day(1))
+    for path, units in zip(paths, [b"\xb0C", b"\xb0F"], strict=True):
+        with h5py.File(path, "r+") as file:
+            file["sst"].attrs["units"] = units
+    assert_never_joined(site, paths, "its units are")
+
+
+def test_a_dataset_keeps_global_attributes_in_latin1(site: Importer) -> None:
+    (path,) = saved(site, day(0))
+    with h5py.File(path, "r+") as file:
+        file.attrs.update(fixed=np.bytes_(b"\xa9 2026"), free=b"\xa9 2026")
+    site.cluster.run("import", path, name := fresh(), "--dataset")
+    assert site.client.dataset(name).attrs == dict.fromkeys(["fixed", "free"], "\ufffd 2026")
+
+
+def test_a_series_compares_large_ids_exactly(site: Importer) -> None:
+    ids = np.array([1, 2]) + 202601010000004200
+    files = [day(0).assign_coords(x=ids), day(1).assign_coords(x=ids[::-1])]
+    assert_never_joined(site, saved(site, *files), "has other values")
+
+
+def test_ids_that_the_array_lacks_are_compared_exactly(site: Importer) -> None:
+    name, ids = site.client.put(fresh(), day(0).sst).name, np.array([20_000_000, 20_000_001])
+    site.client.put(name, day(1).sst.assign_coords(x=ids), append_dim="time")
+    site.client.put(name, day(2).sst.assign_coords(x=ids.astype(float)), append_dim="time")
+    with pytest.raises(halocline.Invalid, match="has other values"):
+        site.client.put(name, day(3).sst.assign_coords(x=ids[::-1]), append_dim="time")
+
+
+def test_ids_that_are_too_large_to_keep_are_compared_exactly(site: Importer) -> None:
+    ids = np.arange(9_000_000) + 10**9
+    swapped = np.concatenate([ids[1::-1], ids[2:]])
+    ice = (("time", "cell"), np.ones((1, len(ids)), "i1"))
+    files = [
+        xr.Dataset({"ice": ice}, {"time": day(number).time, "id": ("cell", labels)})
+        for number, labels in enumerate([ids, swapped])
+    ]
+    assert "have other values" in site.refusal(f"{saved(site, *files)[0].parent}/*.nc")
+
+
+def test_a_time_that_float64_rounded_is_known_in_other_units(site: Importer) -> None:
+    def at(count: float, units: str) -> xr.Dataset:
+        attrs = {"units": units, "calendar": "proleptic_gregorian"}
+        return day(0).assign_coords(time=("time", [count], attrs))
+
+    def days(ms: int) -> Fraction:
+        return 719162 + Fraction(ms, 86_400_000)
+
+    start = 1767272400100
+    ms = max(range(start, start + 50), key=lambda it: days(it) - Fraction(float(days(it))))
+    first, rounded, again, later = saved(
+        site,
+        at(1767268800, "seconds since 1970-01-01"),
+        at(float(days(ms)), "days since 0001-01-01"),
+        at(ms, "milliseconds since 1970-01-01"),
+        at(ms + 1, "milliseconds since 1970-01-01"),
+    )
+    name = site.load(first).name
+    site.cluster.run("import", rounded, name, "--append-dim", "time")
+    assert "already has" in site.refusal(again, "--append-dim", "time", name=name)
+    site.cluster.run("import", later, name, "--append-dim", "time")
+
+
+def test_the_key_of_a_series_of_one_file_is_that_of_its_dimension(site: Importer) -> None:
+    (path,) = saved(site, day(0))
+    name = site.load(path, "--concat-dim", "x", "--key", "none").name
+    assert "already has" in site.refusal(path, "--append-dim", "time", name=name)
+
+
+def test_a_netcdf3_file_without_its_last_time_is_unfinished(site: Importer) -> None:
+    day(0.0).to_netcdf(path := site.path(".nc"), format="NETCDF3_64BIT", unlimited_dims=["time"])
+    with netCDF4.Dataset(path, "a") as file:
+        file["sst"][1, :1] = 2
+    assert "nothing was written at index 1" in site.refusal(path)
+
+
+def test_a_store_is_not_the_netcdf_librarys_for_an_inherited_attribute(site: Importer) -> None:
+    marks: dict[str, Any] = {"_FillValue": np.int16(-999), "valid_max": np.int16(4500)}
+    cells = ("x", np.array([100, 5000], "i2"), marks | {"scale_factor": 0.01})
+    attrs = {"_NCProperties": "version=2,netcdf=4.7.4,hdf5=1.10.6"}
+    xr.Dataset({"sst": cells}, attrs=attrs).to_zarr(store := site.path(), consolidated=False)
+    np.testing.assert_array_equal(site.load(store).read(), [1, np.nan])
+
+
+@pytest.mark.parametrize(("ending", "mode"), [(".nc", 0o640), (".zarr", 0o750)])
+def test_an_export_keeps_the_permissions_of_what_it_replaces(
+    site: Importer, ending: str, mode: int
+) -> None:
+    name, path = site.client.put(fresh(), day(0).sst).name, site.path(ending)
+    site.cluster.run("export", name, path)
+    path.chmod(mode)
+    group = 4321 if os.geteuid() == 0 else max(os.getgroups(), default=os.getegid())
+    os.chown(path, -1, group)
+    site.cluster.run("export", name, path, "--overwrite")
+    assert (path.stat().st_mode & 0o777, path.stat().st_gid) == (mode, group)
