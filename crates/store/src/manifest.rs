@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::record::v1;
 
+/// The most ways of choosing among a shard's rival bricks that are tried to rebuild its manifest.
+const MOST_CHOICES: usize = 256;
+
 /// Where a brick came from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Key {
@@ -44,6 +47,24 @@ impl Manifest {
     /// The manifest of a shard that has only this brick.
     pub(crate) fn of_only(entry: Entry) -> Self {
         Self([(entry.key.brick, entry)].into())
+    }
+
+    /// The manifest with this hash, if it has one of these bricks for each of their numbers, or
+    /// has only one in all.
+    pub(crate) fn among(entries: impl Iterator<Item = Entry>, hash: Digest) -> Option<Self> {
+        let mut rivals = BTreeMap::<_, Vec<_>>::new();
+        entries.for_each(|entry| rivals.entry(entry.key.brick).or_default().push(entry));
+        let choose = |mut choice: usize| {
+            let mut chosen = BTreeMap::new();
+            for (&brick, entries) in &rivals {
+                chosen.insert(brick, entries[choice % entries.len()]);
+                choice /= entries.len();
+            }
+            Self(chosen)
+        };
+        let choices = rivals.values().fold(1, |count, it| MOST_CHOICES.min(count * it.len()));
+        let alone = rivals.values().flatten().copied().map(Self::of_only);
+        (0..choices).map(choose).chain(alone).find(|manifest| manifest.hash() == hash)
     }
 
     /// Whether it can be rebuilt from the name of its one brick's file, and so needs no file itself.

@@ -5,14 +5,18 @@
 //! A name that was there before stays, and only stops counting: its file may have the last good copy
 //! of some tile.
 
-use std::{collections::BTreeMap, io};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+};
 
 use halocline_core::{Result, ShardId};
 
 use crate::{
     Entry, Store,
     record::v1,
-    shards::{ROOT, folder},
+    rims::RIM_PREFIX,
+    shards::{DRAFT_PREFIX, ROOT, folder},
 };
 
 /// The names that no sync has covered yet, by the folder that holds them.
@@ -28,6 +32,8 @@ struct Name {
     number: u64,
     /// False if it was durable already, for a file that has since been replaced.
     is_new: bool,
+    /// For a shard's folder, the new names in it.
+    files: BTreeSet<String>,
 }
 
 impl Store {
@@ -55,9 +61,12 @@ impl Store {
         let (parent, _) = path.rsplit_once('/').expect("every name is inside the root");
         let Unsynced { folders, made } = &mut *self.unsynced.lock();
         *made += 1;
-        let names = folders.entry(parent.into()).or_default();
-        let is_new = is_new || names.get(path).is_some_and(|earlier| earlier.is_new);
-        names.insert(path.into(), Name { shard, number: *made, is_new });
+        let name = folders.entry(parent.into()).or_default().entry(path.into());
+        let name = name.or_insert(Name { shard, number: 0, is_new, files: BTreeSet::new() });
+        (name.number, name.is_new) = (*made, is_new || name.is_new);
+        if is_new && let Some(new) = folders.get_mut(ROOT).and_then(|it| it.get_mut(parent)) {
+            new.files.insert(path.into());
+        }
     }
 
     /// Forgets the names of a shard that is being deleted.
@@ -79,8 +88,12 @@ impl Store {
             return Ok(());
         }
         drop(unsynced);
-        for (name, Name { shard, is_new, .. }) in names {
-            if let Err(cause) = self.withdraw(shard, &name, is_new) {
+        for (name, Name { shard, is_new, files, .. }) in names {
+            let withdrawn = match path == ROOT {
+                true => self.withdraw_folder(shard, &files),
+                false => self.withdraw(shard, &name, is_new),
+            };
+            if let Err(cause) = withdrawn {
                 tracing::warn!("cannot remove a name that may not be durable: {cause}");
             }
             self.raise_alarm(shard);
@@ -89,17 +102,26 @@ impl Store {
     }
 
     fn withdraw(&self, shard: ShardId, path: &str, is_new: bool) -> io::Result<()> {
-        let disk = &self.platform.disk;
-        let forget = |name: &str| {
-            v1::parse_file_name(name).map(|entry| self.bricks.lock().remove(shard, entry))
-        };
-        if let Some(name) = path.strip_prefix(&format!("{}/", folder(shard))) {
-            forget(name);
-            return if is_new { disk.remove_file(path) } else { Ok(()) };
+        if let Some(entry) = path.rsplit('/').next().and_then(v1::parse_file_name) {
+            self.bricks.lock().remove(shard, entry);
         }
-        self.forget_names(shard);
-        disk.list(path)?.iter().for_each(|name| _ = forget(name));
-        disk.remove_dir(path)
+        match is_new.then(|| self.platform.disk.remove_file(path)) {
+            Some(Err(cause)) if cause.kind() != io::ErrorKind::NotFound => Err(cause),
+            _ => Ok(()),
+        }
+    }
+
+    /// A folder that has more than its new `files` only seemed new, as when its disk was out for a
+    /// moment. It stays.
+    fn withdraw_folder(&self, shard: ShardId, files: &BTreeSet<String>) -> io::Result<()> {
+        let (disk, folder) = (&self.platform.disk, folder(shard));
+        files.iter().try_for_each(|file| self.withdraw(shard, file, true))?;
+        let is_spare = |it: &String| it.starts_with(DRAFT_PREFIX) || it.starts_with(RIM_PREFIX);
+        if disk.list(&folder)?.iter().all(is_spare) {
+            self.forget_names(shard);
+            disk.remove_dir(&folder)?;
+        }
+        Ok(())
     }
 }
 
@@ -167,6 +189,51 @@ mod tests {
         store.seal(shard, &manifest, &account).await.unwrap_err();
         add(&store, shard, 0);
         store.seal(shard, &manifest, &account).await.unwrap();
+    }
+
+    async fn sealed_pair() -> (Machine, Store, ShardId, Manifest, Account) {
+        let (machine, store, shard, first, account) = one_brick();
+        let manifest = Manifest([first, add(&store, shard, 1)].map(|it| (it.key.brick, it)).into());
+        store.seal(shard, &manifest, &account).await.unwrap();
+        (machine, store, shard, manifest, account)
+    }
+
+    #[tokio::test]
+    async fn failed_syncs_remove_nothing_that_was_durable() {
+        for trouble in ["none", "the manifest cannot be read", "the folder is not found"] {
+            let (machine, store, shard, manifest, account) = sealed_pair().await;
+            let files = machine.files();
+            match trouble {
+                "the manifest cannot be read" => machine.drive().flip_bit(&files[2].0, 30).unwrap(),
+                "the folder is not found" => store.note_name(shard, &folder(shard)),
+                _ => {}
+            }
+            machine.drive().set_faults(DiskFaults { sync: 1.0, ..DiskFaults::default() });
+            store.seal(shard, &manifest, &account).await.unwrap_err();
+            assert_eq!(machine.files(), files, "{trouble}");
+
+            machine.drive().set_faults(DiskFaults::default());
+            store.seal(shard, &manifest, &account).await.unwrap();
+            machine.power_cut();
+            let store = Store::open(machine.boot(), true, |_| {}).unwrap();
+            assert_eq!(store.manifest_uncached(shard, manifest.hash()), Ok(manifest), "{trouble}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_lost_manifest_is_rebuilt_from_the_names_in_its_folder() {
+        let (machine, store, shard, manifest, _) = sealed_pair().await;
+        let (files, disk, hash) = (machine.files(), machine.drive().mount(), manifest.hash());
+        let rival = Entry { hash: halocline_core::Digest::of(b"rival"), ..manifest.0[&BrickId(1)] };
+        disk.open(&crate::shards::path(shard, rival), Access::Write).unwrap();
+        machine.drive().flip_bit(&files[2].0, 30).unwrap();
+        assert_eq!(store.manifest(shard, hash).unwrap(), manifest);
+        disk.remove_file(&files[2].0).unwrap();
+        assert_eq!(store.manifest(shard, hash).unwrap(), manifest);
+        assert_eq!(store.find_manifest(shard, hash).unwrap(), manifest);
+        store.manifest_uncached(shard, hash).expect_err("repair must write it again");
+        disk.remove_file(&files[1].0).unwrap();
+        store.manifest(shard, hash).expect_err("the rival must not stand in");
     }
 
     #[tokio::test]

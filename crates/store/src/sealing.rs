@@ -1,4 +1,7 @@
 //! Sealing a shard with its manifest, and reading that back.
+//!
+//! A manifest says no more than the names of its bricks do. So one whose file is missing or damaged
+//! is rebuilt from its folder, and its hash shows that the result is right.
 
 use std::io;
 
@@ -8,6 +11,7 @@ use halocline_platform::{Access, Account};
 
 use crate::{
     Entry, Manifest, Store,
+    condition::is_damaged,
     record::v1,
     shards::{ROOT, UNCACHED, folder, missing, path},
 };
@@ -16,35 +20,43 @@ use crate::{
 pub(crate) const MANIFEST_PREFIX: &str = "page-";
 
 impl Store {
-    /// Reads the manifest of a shard that this node should have, and raises the alarm if it cannot.
+    /// Reads the manifest of a shard that this node should have. It raises the alarm if the file is
+    /// not sound, even if the manifest can be rebuilt.
     pub fn manifest(&self, shard: ShardId, hash: Digest) -> Result<Manifest> {
-        self.find_manifest(shard, hash).inspect_err(|error| self.blame(shard, error))
+        self.stored_manifest(shard, hash, Access::Read)
+            .or_else(|error| self.rebuild_manifest(shard, hash).ok().flatten().ok_or(error))
     }
 
-    /// As [`Store::manifest`], from the disk itself.
+    /// Checks a manifest on the disk itself, and raises the alarm if it must be written again.
     pub fn manifest_uncached(&self, shard: ShardId, hash: Digest) -> Result<Manifest> {
-        self.read_manifest(shard, hash, UNCACHED).inspect_err(|error| self.blame(shard, error))
+        self.stored_manifest(shard, hash, UNCACHED)
     }
 
     /// Reads a manifest that this node may well lack, without raising the alarm.
     pub fn find_manifest(&self, shard: ShardId, hash: Digest) -> Result<Manifest> {
         self.read_manifest(shard, hash, Access::Read)
+            .or_else(|error| self.rebuild_manifest(shard, hash)?.ok_or(error))
+    }
+
+    fn stored_manifest(&self, shard: ShardId, hash: Digest, access: Access) -> Result<Manifest> {
+        let or_implied =
+            |error| self.rebuild_manifest(shard, hash)?.filter(Manifest::is_implied).ok_or(error);
+        let found = self.read_manifest(shard, hash, access).or_else(or_implied);
+        found.inspect_err(|error| self.blame(shard, error))
     }
 
     fn read_manifest(&self, shard: ShardId, hash: Digest, access: Access) -> Result<Manifest> {
-        let file = match self.platform.disk.open(&manifest_path(shard, hash), access) {
-            Ok(file) => file,
-            Err(cause) => return self.implied_manifest(shard, hash)?.ok_or_else(|| missing(cause)),
-        };
-        let mut bytes = vec![0; file.size()? as usize];
+        let file = self.platform.disk.open(&manifest_path(shard, hash), access).map_err(missing)?;
+        let stat = file.stat()?;
+        ensure!(!is_damaged(stat), Corrupt, "a manifest could not be synced");
+        let mut bytes = vec![0; stat.size as usize];
         file.read_at(&mut bytes, 0)?;
         Manifest::decode(&bytes, hash)
     }
 
-    fn implied_manifest(&self, shard: ShardId, hash: Digest) -> Result<Option<Manifest>> {
+    fn rebuild_manifest(&self, shard: ShardId, hash: Digest) -> Result<Option<Manifest>> {
         let names = self.platform.disk.list(&folder(shard)).map_err(missing)?;
-        let entries = names.iter().filter_map(|name| v1::parse_file_name(name));
-        Ok(entries.map(Manifest::of_only).find(|manifest| manifest.hash() == hash))
+        Ok(Manifest::among(names.iter().filter_map(|name| v1::parse_file_name(name)), hash))
     }
 
     /// Writes the manifest of a shard that has all its bricks, and makes every name in it durable.
@@ -61,7 +73,8 @@ impl Store {
 
     /// Fails unless a shard that was sealed still has its manifest, and a file for each brick.
     pub fn check_sealed(&self, shard: ShardId, manifest: Digest) -> Result<()> {
-        self.look_for(shard, &Vec::from_iter(self.manifest(shard, manifest)?.0.into_values()))
+        let Manifest(bricks) = self.stored_manifest(shard, manifest, Access::Read)?;
+        self.look_for(shard, &Vec::from_iter(bricks.into_values()))
     }
 
     /// As [`Store::check_has`], but it first forgets the bricks that have gone from the disk.
@@ -102,7 +115,10 @@ impl Store {
             let is_whole = store.read_manifest(shard, hash, UNCACHED).is_ok();
             let file = store.platform.disk.open(&manifest_path(shard, hash), Access::Write)?;
             if !is_whole {
-                store.note_name(shard, &manifest_path(shard, hash));
+                // A file that has bytes may be committed and sound, and gets only the same again.
+                if file.size()? == 0 {
+                    store.note_name(shard, &manifest_path(shard, hash));
+                }
                 file.write_at(&bytes, 0)?;
                 file.resize(len)?;
             }
@@ -112,7 +128,7 @@ impl Store {
         let contents = self.blocking(move |store| {
             // After a failed sync the cache may show bytes that the disk lacks.
             Ok(file.sync().inspect_err(|_| {
-                drop(store.platform.disk.remove_file(&manifest_path(shard, hash)));
+                store.conditions.note_damage(&*file);
                 // This node may already have given a receipt for the shard.
                 store.raise_alarm(shard);
             })?)
