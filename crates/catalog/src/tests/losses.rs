@@ -113,3 +113,16 @@ async fn a_leader_without_a_quorum_retires_nobody() {
     sleep(seconds(5)).await;
     assert_eq!(rig.receipts(&[0, 1, 2, 3, 4]), before);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_that_cites_a_silent_node_is_refused() {
+    let mut rig = Rig::founded(1, 8).await;
+    let ranks = rig.by_rank().await;
+    let (catalog, receipts) = (rig.node(ranks[0]).clone(), rig.receipts(&ranks[5..]));
+    let job = catalog.submit(creation("a", "sst")).await.unwrap();
+    rig.crash(ranks[7]);
+    until("a silence", async || (!catalog.hears(receipts[2].node)).then_some(())).await;
+    let finish = |it| catalog.finish(job.id, job.fence, commit([it]), Stats::default());
+    assert_eq!(finish(receipts).await.unwrap(), Verdict::Stale(Vec::new()));
+    assert!(matches!(finish(rig.receipts(&ranks[4..7])).await, Ok(Verdict::Ended(_))));
+}

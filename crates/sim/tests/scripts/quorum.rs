@@ -301,3 +301,46 @@ fn a_job_commits_beside_a_wrong_node_and_one_that_reaches_only_the_coordinator()
         });
     }
 }
+
+/// Plans whose outputs rest on each kind of value.
+fn plans_by_flaw() -> [(&'static str, serde_json::Value); 2] {
+    [("cells", cumsum()), ("results", json!([{"op": "sum", "dims": ["time"]}]))]
+}
+
+#[test]
+fn a_wrong_replica_is_outvoted_although_both_others_are_down() {
+    for (kind, steps) in plans_by_flaw() {
+        let mut setup = Setup { dead_after: 600 * SECOND, ..Setup::new(0) };
+        setup.settings.brick_bytes = Some(1 << 20);
+        let cluster = Cluster::new(setup);
+        play(&cluster, async |client, source| {
+            let [wrong, down @ ..] = replicas(&cluster, &source);
+            spoil(&cluster.machines[wrong], kind);
+            down.iter().for_each(|&node| cluster.machines[node].crash());
+            cluster.sleep(10 * SECOND).await;
+            let job = client.derive(&source, &steps, "b").await.unwrap();
+            cluster.sleep(5 * SECOND).await;
+            assert_eq!(Vec::from_iter(suspects(client).await.into_keys()), [wrong], "{kind}");
+            down.iter().for_each(|&node| cluster.boot(node));
+            committed(client, job).await;
+        });
+    }
+}
+
+/// The third sound node is a replica, which can vote only on what it borrows.
+#[test]
+fn a_replica_that_has_lost_its_source_still_votes() {
+    for (kind, steps) in plans_by_flaw() {
+        for turn in 0..3 {
+            let cluster = five_nodes(0, 1 << 20);
+            play(&cluster, async |client, source| {
+                let replicas = replicas(&cluster, &source);
+                let others = Vec::from_iter((0..5).filter(|node| !replicas.contains(node)));
+                others.iter().for_each(|&node| spoil(&cluster.machines[node], kind));
+                crate::rot::rot(&cluster.machines[replicas[turn]..][..1], source.cells);
+                derive(client, &source, &steps).await;
+                assert!(suspects(client).await.keys().all(|node| others.contains(node)));
+            });
+        }
+    }
+}

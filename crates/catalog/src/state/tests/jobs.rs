@@ -241,3 +241,14 @@ fn a_quick_job_is_told_of_only_beside_an_older_one_and_not_for_long() {
     state.commit_on(&long, &[[1, 2, 3]]);
     assert!(!state.has_quick_jobs(10));
 }
+
+#[test]
+fn a_node_that_has_been_drained_meanwhile_gets_no_part_of_a_version() {
+    let mut state = State::with_nodes(6);
+    let job = state.start(creation("a", "sst")).unwrap();
+    let stamp = state.roster_stamp;
+    state.set_desired_state(NodeId(6), crate::DesiredState::Drain, stamp, &[].into()).unwrap();
+    assert_eq!(state.phase(NodeId(6), false), crate::Phase::Drained);
+    assert_eq!(state.commit_on(&job, &[[1, 2, 6]]), Verdict::Stale(vec![NodeId(6)]));
+    committed(state.commit_on(&job, &[[1, 2, 3]]));
+}

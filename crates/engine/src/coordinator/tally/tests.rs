@@ -387,3 +387,67 @@ fn a_substitute_that_loses_is_stopped_and_a_replica_that_is_catching_up_is_not()
         assert_eq!(tally.staffed(&[4], Duration::ZERO), stopped);
     }
 }
+
+/// Members in these racks.
+fn racked(racks: &str) -> Arc<Vec<Member>> {
+    let member = |(id, rack): (u64, char)| Member {
+        peer: peer(id),
+        rack: Some(rack.into()),
+        ..members(&[])[0].clone()
+    };
+    Arc::new((0..).zip(racks.chars()).map(member).collect())
+}
+
+impl Tally<'_> {
+    /// Has every node do as it is asked, but for those that are `full`. It gives the holders.
+    fn settle(&mut self, members: &Arc<Vec<Member>>, after: Duration, full: &[u64]) -> Vec<u64> {
+        for _ in 0..20 {
+            for peer in self.tick(members.clone(), self.started + after).ok().unwrap() {
+                let (id, error) = (peer.id.0, error!(Full, "full"));
+                if full.contains(&id) {
+                    self.hear(id, TaskState::Failed { error, unfinished: Vec::new() });
+                } else if self.tasks(peer.id)[&0].1 != ShardTask::Stop {
+                    self.seal(id, "right");
+                }
+            }
+        }
+        self.holders_at_end().unwrap()
+    }
+}
+
+#[test]
+fn a_slow_replicas_substitute_is_in_its_rack() {
+    for (racks, substitute) in [("abcaabbc", 7), ("abccaabb", 3), ("abcabcab", 5)] {
+        let mut tally = tally(Instant::now());
+        (0..2).for_each(|id| tally.seal(id, "right"));
+        assert_eq!(tally.settle(&racked(racks), 2 * SLOW_TASK, &[]), [0, 1, substitute]);
+    }
+}
+
+#[test]
+fn receipts_that_crowd_a_rack_are_enough_only_if_no_other_rack_can_take_a_copy() {
+    for (full, holders) in [(&[3][..], [0, 2, 4]), (&[3, 4], [0, 1, 2])] {
+        let mut tally = tally(Instant::now());
+        (0..3).for_each(|id| tally.seal(id, "right"));
+        assert_eq!(tally.settle(&racked("aabcc"), Duration::ZERO, full), holders);
+    }
+}
+
+#[test]
+fn a_large_rack_that_is_full_does_not_use_up_the_substitutes() {
+    let (mut tally, full) = (tally(Instant::now()), Vec::from_iter((2..60).step_by(3)));
+    (0..2).for_each(|id| tally.seal(id, "right"));
+    tally.hear(2, TaskState::Failed { error: error!(Full, "full"), unfinished: Vec::new() });
+    assert_eq!(tally.settle(&racked(&"abc".repeat(20)), Duration::ZERO, &full).len(), 3);
+}
+
+#[test]
+fn a_finished_shard_gets_another_copy_if_a_holder_is_missed_or_reserved() {
+    let mut reserved = members(&[4]).to_vec();
+    reserved[1].reserved = true;
+    for members in [members(&[1, 4]), Arc::new(reserved)] {
+        let mut tally = tally(Instant::now());
+        (0..3).for_each(|id| tally.seal(id, "right"));
+        assert_eq!(tally.settle(&members, Duration::ZERO, &[]), [0, 2, 3]);
+    }
+}
