@@ -16,7 +16,7 @@ use super::{
     rounds::Rounds,
 };
 use crate::{
-    Outcome,
+    Outcome, Verdict,
     codec::{decode, encode},
     consensus::{Metadata, Voter},
     link::Link,
@@ -193,6 +193,14 @@ impl Service {
         }
         if let Change::Access(AccessChange::Share(share)) = &mut change {
             self.date_share(share)?;
+        }
+        if let Change::Finish(finish) = &change {
+            let silent = self.liveness.lock().silent().clone();
+            if self.voter.metadata().state.lacks_custody(finish, &silent) {
+                // A leader that has been cut off finds all nodes silent.
+                self.confirm(ReadPolicy::ReadIndex).await?;
+                return Ok(Verdict::Stale(Vec::new()).into());
+            }
         }
         let commits =
             matches!(&change, Change::Finish(it) if matches!(it.outcome, Outcome::Commit { .. }));

@@ -1,6 +1,9 @@
 //! Jobs: what is submitted, what is recorded, and how a job ends.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use halocline_core::{
     Digest, Error, Formula, JobId, Layout, NodeId, Peer, Placement, Program, Protect, Region,
@@ -307,6 +310,9 @@ pub enum Outcome {
         stripes: Vec<Stripe>,
         /// What the job showed of some nodes' [`pace`](crate::NodeStatus::pace).
         paces: Vec<(NodeId, u16)>,
+        /// The live nodes that could not take some copy. See [`Custody`](crate::Custody).
+        #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+        unable: BTreeSet<NodeId>,
     },
     /// See [`JobState::Failed`].
     Fail {
@@ -322,8 +328,8 @@ pub enum Outcome {
 pub enum Verdict {
     /// The job has ended, now or earlier, and perhaps not as asked.
     Ended(Box<Job>),
-    /// These nodes have restarted or been retired since their receipts, or else a stripe is wider than
-    /// the cluster is about to be. Nothing changed.
+    /// Nothing changed, since the receipts do not protect the output. Any nodes that are listed have
+    /// restarted, been retired or been drained since they gave theirs.
     Stale(Vec<NodeId>),
     /// Another coordinator has the job.
     Fenced,

@@ -89,6 +89,12 @@ impl Racks {
         of(true).with_limit_of(&of(false))
     }
 
+    pub(crate) fn no_tighter_than(mut self, other: &Self) -> Self {
+        self.racks.limit = self.racks.limit.max(other.racks.limit);
+        self.hosts.limit = self.hosts.limit.max(other.hosts.limit);
+        self
+    }
+
     pub(crate) fn with_limit_of(mut self, other: &Self) -> Self {
         (self.racks.limit, self.hosts.limit) = (other.racks.limit, other.hosts.limit);
         self

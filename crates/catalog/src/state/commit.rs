@@ -9,13 +9,14 @@ use halocline_core::{JobId, NodeId, Result, StageId, Stripe, ensure};
 
 use super::{
     State,
+    change::Finish,
     names::{Entry, Stored},
     places::nodes_of,
     shard_table::{Shard, ShardTable},
 };
 use crate::{
-    FinishedShard, Input, JobState, Outcome, ReplicaSetId, Stats, Submission, Verdict, Version,
-    model::charge_for,
+    Custody, FinishedShard, Input, JobState, Member, Outcome, ReplicaSetId, Stats, Submission,
+    Verdict, Version, model::charge_for,
 };
 
 impl State {
@@ -38,7 +39,7 @@ impl State {
             Outcome::Fail { error, unfinished } => {
                 self.end(id, JobState::Failed { error, unfinished }, wall_ms);
             }
-            Outcome::Commit { shards, stripes, paces } => {
+            Outcome::Commit { shards, stripes, paces, .. } => {
                 match self.check_commit(id, &shards, &stripes) {
                     Err(refusal) => self.fail(id, refusal, wall_ms),
                     Ok(()) => {
@@ -56,6 +57,33 @@ impl State {
         self.job_mut(id).stats = stats;
         self.count_disagreements(id);
         Ok(Verdict::Ended(Box::new(self.jobs[&id].as_ref().clone())))
+    }
+
+    /// Whether a commit that would otherwise be made breaks the rule of [`Custody`]. Only the leader
+    /// knows which nodes are `silent`, so it asks this before it logs the commit.
+    pub fn lacks_custody(&self, finish: &Finish, silent: &BTreeSet<NodeId>) -> bool {
+        let Outcome::Commit { shards, stripes, unable, .. } = &finish.outcome else { return false };
+        let is_due = self.runs_under(finish.job, finish.fence)
+            && self.check_protection(shards, stripes).is_ok()
+            && self.stale_receipts(shards).is_ok_and(|stale| stale.is_empty());
+        if !is_due {
+            return false;
+        }
+        let members = Vec::from_iter(self.active_nodes().map(|(id, node)| Member {
+            peer: self.peer(id),
+            alive: !silent.contains(&id),
+            draining: self.draining.contains(&id),
+            reserved: self.is_reserved(id),
+            sanction: self.suspicion(id).map(|it| it.sanction),
+            rack: node.info.rack.clone(),
+        }));
+        let of_copies = Custody::of_copies(&members, self.copies as usize, unable);
+        let of_stripes = Custody::of_stripes(&members, self.copies as usize);
+        let copies = shards.values().map(|shard| (&of_copies, nodes_of([shard])));
+        let places =
+            |it: &Stripe| (&of_stripes, nodes_of(it.shards().map(|index| &shards[&index])));
+        let mut groups = copies.chain(stripes.iter().map(places));
+        groups.any(|(custody, nodes)| nodes.len() > custody.select(nodes).len())
     }
 
     /// Repeats the checks of admission. The name may have another owner or version by now, and the
@@ -116,8 +144,11 @@ impl State {
     fn stale_receipts(&self, shards: &BTreeMap<u32, FinishedShard>) -> Result<Vec<NodeId>> {
         ensure!(!shards.is_empty(), Internal, "a commit needs at least one shard");
         let receipts = shards.values().flat_map(|shard| &shard.receipts);
-        let stale =
-            receipts.filter(|receipt| self.incarnation(receipt.node) != Some(receipt.incarnation));
+        // An operator may have been told that such a node keeps nothing.
+        let is_drained =
+            |node| self.rules >= 4 && self.draining.contains(&node) && !self.is_needed(node);
+        let stale = receipts
+            .filter(|it| self.incarnation(it.node) != Some(it.incarnation) || is_drained(it.node));
         Ok(stale.map(|receipt| receipt.node).collect::<BTreeSet<_>>().into_iter().collect())
     }
 

@@ -317,6 +317,7 @@ impl JobDriver {
             shards: shards.iter().map(|(&index, shard)| (index, record(shard))).collect(),
             stripes,
             paces: self.costs.paces(is_fair_race),
+            unable: shards.values().flat_map(|shard| &shard.unable).copied().collect(),
         };
         let mut stats =
             self.costs.of_commit(&self.job.submission, shards.values().map(|it| &it.sealed));
@@ -334,10 +335,11 @@ impl JobDriver {
                     }
                 }
                 if !self.budget.spend(Setback::Stuck).await {
-                    let error = error!(Unavailable, "nodes keep restarting before the commit");
+                    let error = error!(Unavailable, "nodes keep failing just before the commit");
                     return ControlFlow::Break(self.fail(error, None).await);
                 }
                 sleep(timeouts::JOB_POLL / 2).await;
+                drop(self.catalog().fresh_members().await);
                 ControlFlow::Continue(())
             }
         }
@@ -467,11 +469,17 @@ impl JobDriver {
     }
 
     /// Only the catalog can say whether a job has ended, so this asks until it answers.
-    async fn finish(&self, outcome: Outcome, stats: Stats) -> Verdict {
+    /// A commit that it finds malformed fails the job.
+    async fn finish(&self, mut outcome: Outcome, stats: Stats) -> Verdict {
         let Job { id, fence, .. } = self.job;
         loop {
             match self.catalog().finish(id, fence, outcome.clone(), stats.clone()).await {
                 Ok(verdict) => return verdict,
+                Err(error) if error.kind == ErrorKind::Invalid => {
+                    let output = &self.job.submission.program.output;
+                    let unfinished = vec![output.chunks_of(&output.region)];
+                    outcome = Outcome::Fail { error, unfinished };
+                }
                 Err(error) => tracing::warn!(job = %id, "cannot end the job yet: {error}"),
             }
             sleep(timeouts::JOB_POLL).await;

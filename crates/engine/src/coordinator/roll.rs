@@ -109,6 +109,12 @@ impl Roll {
         self.entries.values().filter(move |it| it.verdict == verdict).filter_map(|it| it.changed)
     }
 
+    /// The nodes that can give no receipt, although the catalog's leader may hear them.
+    pub fn unusable(&self) -> impl Iterator<Item = NodeId> {
+        let is_unusable = |it: &&Entry| matches!(it.verdict, Verdict::Stale | Verdict::Unreachable);
+        self.entries.values().filter(is_unusable).map(|entry| entry.peer.id)
+    }
+
     /// Whether a node is lost, and has been since this time.
     pub fn was_lost_by(&self, node: NodeId, time: Instant) -> bool {
         self.entries.get(&node).is_some_and(|it| it.verdict.is_lost() && it.changed <= Some(time))

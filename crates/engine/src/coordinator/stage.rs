@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use halocline_catalog::Job;
 use halocline_core::{Counter, NodeId, Peer};
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use super::{
     FanOut,
@@ -116,6 +116,11 @@ impl<'a> StageDriver<'a> {
         self.costs.times.begin(run);
         let copies = self.local.catalog.copies() as usize;
         roll.forget_unless(|verdict| verdict == Verdict::Unreachable);
+        // A node that has just joined or returned would be given a substitute for nothing.
+        let catalog = &self.local.catalog;
+        if !spec.placement.nodes().iter().all(|peer| catalog.hears(peer.id)) {
+            drop(timeout(timeouts::HEDGE_SILENCE, catalog.fresh_members()).await);
+        }
         let (members, suspects) = (self.local.catalog.members(), spec.policy.suspects.clone());
         let poll = |(node, manifests)| (node, Poll { manifests, ..Poll::default() });
         let mut polling = Polling {

@@ -31,7 +31,7 @@ use std::{
     time::Duration,
 };
 
-use halocline_catalog::{Member, Racks};
+use halocline_catalog::{Custody, Member};
 use halocline_core::{BrickId, Error, NodeId, Peer, error};
 use tokio::time::Instant;
 
@@ -102,9 +102,9 @@ pub struct Tally<'a> {
     roll: &'a mut Roll,
     copies: usize,
     members: Arc<Vec<Member>>,
-    /// The members' racks, with the limits for copies and for stripes.
-    racks: Racks,
-    stripe_racks: Racks,
+    /// For the copies of a shard that no node has proved unable to take.
+    custody: Custody,
+    stripe_custody: Custody,
     suspects: Suspects,
     shards: BTreeMap<u32, Shard>,
     /// The shards that are not finished.
@@ -138,13 +138,12 @@ impl<'a> Tally<'a> {
         patience: Patience,
         now: Instant,
     ) -> Self {
-        let racks = Racks::for_members(&members, copies);
         let mut tally = Self {
             roll,
             copies,
+            custody: Custody::of_copies(&members, copies, &BTreeSet::new()),
+            stripe_custody: Custody::of_stripes(&members, copies),
             members,
-            stripe_racks: racks.clone().for_stripes(),
-            racks,
             suspects,
             shards: BTreeMap::new(),
             open: plans.keys().copied().collect(),
@@ -320,8 +319,11 @@ impl<'a> Tally<'a> {
         now: Instant,
     ) -> Result<BTreeSet<Peer>, Halt> {
         self.roll.note_members(&members, now);
-        self.racks = Racks::for_members(&members, self.copies);
-        self.stripe_racks = self.racks.clone().for_stripes();
+        if members != self.members {
+            self.custody = Custody::of_copies(&members, self.copies, &BTreeSet::new());
+            self.stripe_custody = Custody::of_stripes(&members, self.copies);
+            self.open.extend(self.shards.keys());
+        }
         (self.members, self.now) = (members, now);
         self.speeds.judge(now);
         self.open.clone().into_iter().for_each(|index| self.count(index));

@@ -1,14 +1,17 @@
 //! Counting the nodes that have synced a shard, and choosing those that its commit cites.
 
-use std::collections::BTreeMap;
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+};
 
-use halocline_catalog::Receipt;
-use halocline_core::{NodeId, Peer};
+use halocline_catalog::{Custody, Receipt};
+use halocline_core::{ErrorKind, NodeId, Peer};
 
-use super::{Shard, Tally};
+use super::{Shard, Tally, Task};
 use crate::{
-    coordinator::roll::Verdict,
-    crosscheck::vote::Decision,
+    coordinator::roll::{Verdict, member},
+    crosscheck::vote::{Decision, QUORUM},
     wire::{Sealed, TaskState},
 };
 
@@ -17,6 +20,8 @@ pub struct Finished {
     pub sealed: Sealed,
     /// One for each copy.
     pub holders: Vec<Holder>,
+    /// The nodes that could not take a copy.
+    pub unable: BTreeSet<NodeId>,
 }
 
 /// A node that has synced a shard.
@@ -31,7 +36,8 @@ impl Tally<'_> {
         &'s self,
         shard: &'s Shard,
     ) -> impl Iterator<Item = (NodeId, &'s Sealed)> {
-        self.live(shard).filter_map(|(node, task)| match &task.state {
+        let heard = self.live(shard).filter(|(node, _)| self.is_heard(*node));
+        heard.filter_map(|(node, task)| match &task.state {
             TaskState::Sealed(sealed) if shard.decision == Decision::Agreed(sealed.outline()) => {
                 Some((node, sealed))
             }
@@ -44,14 +50,69 @@ impl Tally<'_> {
         &'s self,
         shard: &'s Shard,
     ) -> impl Iterator<Item = (NodeId, &'s Sealed)> {
-        self.holders(shard).filter(|(node, _)| self.roll.verdict(*node) == Verdict::Sound)
+        self.holders(shard).filter(|(node, _)| self.may_be_cited(*node))
+    }
+
+    pub(super) fn may_be_cited(&self, node: NodeId) -> bool {
+        self.roll.verdict(node) == Verdict::Sound && self.custody.admits(node)
+    }
+
+    /// Whether the catalog's leader hears a node. One whose disk has failed may still answer here.
+    pub(super) fn is_heard(&self, node: NodeId) -> bool {
+        member(&self.members, node).is_some_and(|it| it.alive)
+    }
+
+    /// The nodes that a shard does not wait for, even if its copies must then share a rack. Three
+    /// that have failed at it speak for their whole rack, whose disks may all be full.
+    fn unable(&self, shard: &Shard) -> BTreeSet<NodeId> {
+        let has_failed = |task: &Task| match (&task.state, shard.decision) {
+            (TaskState::Failed { error, .. }, _) => {
+                task.order.is_copy() || error.kind == ErrorKind::Full
+            }
+            (TaskState::Sealed(sealed), Decision::Agreed(agreed)) => sealed.outline() != agreed,
+            _ => false,
+        };
+        let failed = shard.tasks.iter().filter(|(_, task)| has_failed(task));
+        let failed = Vec::from_iter(failed.map(|(&node, _)| node));
+        let mut unable = BTreeSet::from_iter(self.roll.unusable().chain(failed.iter().copied()));
+        if failed.len() >= QUORUM || !shard.has_room() {
+            unable.extend(self.members.iter().map(|it| it.peer.id).filter(|&node| {
+                let mates = failed.iter().filter(|&&it| self.custody.are_together(node, it));
+                !shard.tasks.contains_key(&node) && (mates.count() >= QUORUM || !shard.has_room())
+            }));
+        }
+        unable
+    }
+
+    pub(super) fn custody_of(&self, shard: &Shard) -> Cow<'_, Custody> {
+        match self.unable(shard) {
+            unable if unable.is_empty() || !self.custody.keeps_apart() => {
+                Cow::Borrowed(&self.custody)
+            }
+            unable => Cow::Owned(Custody::of_copies(&self.members, self.copies, &unable)),
+        }
+    }
+
+    /// The nodes that a commit would cite now: first the shard's heirs, and then the nodes that have
+    /// its source, so that a replica which caught up keeps its place.
+    pub(super) fn cited(&self, shard: &Shard) -> Vec<NodeId> {
+        let mut nodes = Vec::from_iter(self.receipts(shard).map(|(node, _)| node));
+        nodes.sort_by_key(|&node| {
+            let place = shard.plan.sources.iter().position(|source| source.id == node);
+            (shard.plan.heirs.iter().all(|heir| heir.id != node), place.unwrap_or(usize::MAX))
+        });
+        if nodes.len() > 1 {
+            nodes = self.custody_of(shard).select(nodes);
+        }
+        nodes.truncate(self.copies);
+        nodes
     }
 
     /// Notes whether a shard is finished. A tied one is left alone, while the others go on, since
     /// their votes may show who is wrong.
     pub(super) fn count_receipts(&mut self, index: u32) {
         let shard = &self.shards[&index];
-        let is_short = self.receipts(shard).count() < self.copies_of(shard)
+        let is_short = self.cited(shard).len() < self.copies_of(shard)
             || self.awaits_keeper(shard)
             || self.awaits_holder(shard)
             || self.awaits_heir(shard);
@@ -71,21 +132,11 @@ impl Tally<'_> {
         Holder { peer: self.roll.peer(node).clone(), receipt: self.roll.receipt(node) }
     }
 
-    /// Chooses a shard's holders, if it has enough: first its heirs, and then the nodes that have
-    /// its source, so that a replica which caught up keeps its place.
+    /// A shard with its holders, if it has enough.
     fn finish(&self, shard: &Shard) -> Option<Finished> {
-        let (mut nodes, all): (Vec<_>, Vec<_>) = self.receipts(shard).unzip();
-        nodes.sort_by_key(|&node| {
-            let place = shard.plan.sources.iter().position(|source| source.id == node);
-            (shard.plan.heirs.iter().all(|heir| heir.id != node), place.unwrap_or(usize::MAX))
-        });
-        // The heirs lack the members that are leaving, which may be the only ones in some rack.
-        if nodes.len() > self.copies && !shard.plan.heirs.is_empty() {
-            let surplus = self.racks.thin(&mut nodes);
-            nodes.extend(surplus.into_iter().rev());
-        }
-        let holders = nodes.get(..self.copies)?.iter().map(|&node| self.holder(node)).collect();
-        let sealed = all.into_iter().max_by_key(|sealed| sealed.reused.len())?.clone();
-        Some(Finished { sealed, holders })
+        let cited = self.cited(shard);
+        let holders = cited.get(..self.copies)?.iter().map(|&node| self.holder(node)).collect();
+        let (_, sealed) = self.receipts(shard).max_by_key(|(_, sealed)| sealed.reused.len())?;
+        Some(Finished { sealed: sealed.clone(), holders, unable: self.unable(shard) })
     }
 }

@@ -30,6 +30,13 @@ enum Want {
     Heir,
 }
 
+impl Shard {
+    /// Whether one more node may be tried.
+    pub(super) fn has_room(&self) -> bool {
+        self.tasks.len() < self.plan.sources.len() + SUBSTITUTES
+    }
+}
+
 impl Tally<'_> {
     /// Gives these shards the nodes that they want, and says whose tasks have changed.
     pub(super) fn staff(&mut self, shards: BTreeSet<u32>) -> BTreeSet<Peer> {
@@ -63,17 +70,25 @@ impl Tally<'_> {
 
     fn next_task(&self, shard: &Shard) -> Option<(Peer, ShardTask)> {
         let want = self.want(shard)?;
-        let (order, racks) = (self.order(shard, want), &self.racks);
-        let ShardPlan { sources, voters, heirs, kept_on, .. } = &shard.plan;
-        let unfailed = self.live(shard).filter(|(_, it)| !it.has_failed());
-        let unfailed = Vec::from_iter(unfailed.map(|(node, _)| node));
+        let (order, custody) = (self.order(shard, want), self.custody_of(shard));
+        let ShardPlan { sources, voters, heirs, kept_on, stripe, .. } = &shard.plan;
+        let (custody, others) = match stripe {
+            Some(plan) => {
+                let others = plan.nodes.iter().filter(|&&it| voters.iter().all(|own| own.id != it));
+                (&self.stripe_custody, others.copied().collect())
+            }
+            None => (&*custody, self.prospects(shard)),
+        };
         let ranked = self.candidates(shard, want).into_iter().filter_map(|peer| {
+            let crowds = !custody.adds(peer.id, &others);
+            if want == Want::Holder && (crowds && stripe.is_none() || !self.may_be_cited(peer.id)) {
+                return None;
+            }
             let is_repeat = self.would_repeat(shard, peer.id, &order)?;
             let lacks_kept_work = want == Want::Maker && !kept_on.contains(&peer.id);
             let has_other_place = self.has_other_place(shard, peer.id);
             let is_poor = (is_repeat, self.is_replaced(peer.id), lacks_kept_work, has_other_place);
             let is_outside = [sources, voters].map(|nodes| !nodes.contains(peer));
-            let crowds = racks.crowds(peer.id, unfailed.iter().copied());
             let load = (self.further_tasks.get(&peer.id), self.loans.get(&peer.id));
             // The same replicas get the same substitute from job to job, which keeps groups few.
             let draw = Digest::of_value(&(sources.first().map(|first| first.id), peer.id));
@@ -90,8 +105,19 @@ impl Tally<'_> {
         Some((peer.clone(), order))
     }
 
+    /// The nodes whose copies will count, if every task that is going well succeeds.
+    fn prospects(&self, shard: &Shard) -> Vec<NodeId> {
+        let sealed = self.live(shard).filter(|(_, task)| match (&task.state, shard.decision) {
+            (TaskState::Sealed(sealed), Decision::Agreed(agreed)) => sealed.outline() == agreed,
+            (state, _) => matches!(state, TaskState::Sealed(_)),
+        });
+        let writing = self.hopeful(shard).filter(|node| !shard.tasks[node].folds());
+        let nodes = sealed.map(|(node, _)| node).chain(writing);
+        self.custody_of(shard).select(nodes.filter(|&node| self.may_be_cited(node)))
+    }
+
     fn want(&self, shard: &Shard) -> Option<Want> {
-        let (hopeful, receipts) = (self.hopeful(shard).count(), self.receipts(shard).count());
+        let (hopeful, receipts) = (self.hopeful(shard).count(), self.cited(shard).len());
         let copies = self.copies_of(shard);
         let (want, is_wanted) = match shard.decision {
             Decision::Tied => return None,
@@ -99,7 +125,7 @@ impl Tally<'_> {
                 (Want::Maker, hopeful < self.votes_wanted(shard) || self.lacks_writer(shard))
             }
             _ if self.holders(shard).next().is_none() => (Want::Maker, hopeful == 0),
-            _ if receipts < copies => (Want::Holder, receipts + hopeful < copies),
+            _ if receipts < copies => (Want::Holder, self.prospects(shard).len() < copies),
             // Heirs come last, or one in a crowded rack would take a substitute's place.
             _ => (Want::Heir, self.unasked_heirs(shard).next().is_some()),
         };
@@ -158,9 +184,8 @@ impl Tally<'_> {
 
     /// The members that may be given a shard, whether or not they have its source.
     pub(super) fn takers<'s>(&'s self, shard: &'s Shard) -> impl Iterator<Item = &'s Peer> {
-        let has_room = shard.tasks.len() < shard.plan.sources.len() + SUBSTITUTES;
         let willing = self.members.iter().filter(|it| it.takes_data()).map(|it| &it.peer);
-        willing.filter(move |peer| has_room || shard.tasks.contains_key(&peer.id))
+        willing.filter(move |peer| shard.has_room() || shard.tasks.contains_key(&peer.id))
     }
 
     /// Whether an order would have a node repeat a failure. None if it cannot be given the order now.
@@ -199,7 +224,7 @@ impl Tally<'_> {
 
     /// With one copy, a substitute would have only the slow node to borrow from.
     fn is_replaced(&self, node: NodeId) -> bool {
-        self.copies > 1 && self.speeds.should_replace(node)
+        self.copies > 1 && (self.speeds.should_replace(node) || !self.is_heard(node))
     }
 
     /// Whether a task is far behind for a cause that no report shows, such as a slow link.

@@ -4,13 +4,11 @@
 //! A keeper is never replaced: if one is in trouble, or the places do not fit together, the stripe
 //! *dissolves*, and its members need their copies like any other shard.
 
-use std::collections::BTreeSet;
-
 use halocline_core::{Digest, NodeId, Peer};
 
 use super::{Finished, Shard, Tally, Task};
 use crate::{
-    coordinator::roll::{Verdict, member},
+    coordinator::roll::member,
     crosscheck::vote::Decision,
     wire::{Folded, Sealed, ShardTask, StripePlan, TaskState},
 };
@@ -131,7 +129,7 @@ impl Tally<'_> {
             Decision::Tied => true,
         };
         let is_late = task.is_working() && self.hopeful(shard).all(|node| node != keeper);
-        self.roll.verdict(keeper) == Verdict::Sound
+        self.may_be_cited(keeper)
             && task.folds()
             // An earlier coordinator may have had it make a copy instead.
             && !matches!(task.state, TaskState::Sealed(_))
@@ -143,19 +141,18 @@ impl Tally<'_> {
     pub(super) fn finish_stripe(&self, plan: &StripePlan) -> Option<Vec<(u32, Finished)>> {
         let keepers = plan.keepers();
         let mut places = Vec::<(NodeId, Sealed)>::new();
-        let (racks, mut taken) = (&self.stripe_racks, BTreeSet::from_iter(keepers.to_vec()));
+        let mut taken = keepers.to_vec();
         for member in self.members_of(plan) {
             let fitting = self.receipts(member).filter(|&(node, sealed)| {
                 let covers = |&keeper: &NodeId| {
                     member.ballot.vote_of(keeper) == Some(sealed.outline())
                         && member.folded_by(keeper).is_some_and(|it| it.imprint == sealed.imprint)
                 };
-                let is_apart = !taken.contains(&node) && !racks.crowds(node, taken.iter().copied());
-                is_apart && keepers.iter().all(covers)
+                self.stripe_custody.adds(node, &taken) && keepers.iter().all(covers)
             });
             let planned = member.plan.voters.first().map(|holder| holder.id);
             let (node, sealed) = fitting.min_by_key(|&(node, _)| Some(node) != planned)?;
-            taken.insert(node);
+            taken.push(node);
             places.push((node, sealed.clone()));
         }
         let first = self.members_of(plan).next()?;
@@ -167,7 +164,11 @@ impl Tally<'_> {
             let sealed = Sealed { manifest: parity, stored_bytes, ..Sealed::default() };
             places.push(is_right.then_some((keeper, sealed))?);
         }
-        let finished = |(node, sealed)| Finished { sealed, holders: vec![self.holder(node)] };
+        let finished = |(node, sealed)| Finished {
+            sealed,
+            holders: vec![self.holder(node)],
+            unable: [].into(),
+        };
         Some(plan.stripe.shards().zip(places.into_iter().map(finished)).collect())
     }
 }
