@@ -21,10 +21,10 @@ use halocline_store::Buffer;
 use parking_lot::Mutex;
 
 use crate::{
-    crosscheck::{Canvass, Outcome, Panel},
+    crosscheck::{Canvass, Outcome, Panel, vote::QUORUM},
     local::{Peers, errand},
     timeouts,
-    wire::{GetDigest, Query, StoredTile, Suspects, Vote},
+    wire::{GetDigest, Query, StoredTile, Suspects},
 };
 
 /// The nodes that may be asked one question. Four settle any dispute, and the rest allow for nodes
@@ -121,10 +121,8 @@ impl Witnesses {
         let (Self { catalog, peers, .. }, account) = (self, &errand(0));
         let panel = &Others { peers, nodes: self.choose(&members), call };
         let canvass = Canvass { catalog, peers, account, suspects: &suspects, panel, max_wait };
-        let own = own.map_ok(|(value, hash)| ((value, hash), Vote::fresh(hash)));
+        let own = own.map_ok(|(value, hash)| ((value, hash), hash));
         let ((value, hash), Outcome { ballot, agreed }) = canvass.hold(own).await?;
-        let is_checked = ballot.voters().len() > 1;
-        ensure!(is_checked, Unavailable, "no other node is up to check node {}", me.addr);
         *self.latest.lock() = ballot.voters().collect();
         let Some(agreed) = agreed else {
             let message = format!("nodes differ on {what}, and no majority settled it");
@@ -178,10 +176,13 @@ impl Panel for Others<'_> {
         self.nodes.clone()
     }
 
-    fn ask(&self, node: Peer, _: bool) -> BoxFuture<'_, Result<Option<Vote<Digest>>>> {
-        Box::pin(
-            async move { Ok(Some(Vote::fresh(self.peers.call(&node, &self.call, None).await?))) },
-        )
+    /// Two nodes that are all that is left after a recovery can run no job, but must serve reads.
+    fn quorum(&self) -> usize {
+        (self.nodes.len() + 1).clamp(2, QUORUM)
+    }
+
+    fn ask(&self, node: Peer, _: bool) -> BoxFuture<'_, Result<Option<Digest>>> {
+        Box::pin(async move { Ok(Some(self.peers.call(&node, &self.call, None).await?)) })
     }
 }
 

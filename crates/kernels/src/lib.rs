@@ -42,7 +42,7 @@ pub use stencil::{Scratch, stencil};
 /// Part of every reuse key. Raise it when many kernels' cells or faces change, or when any work that
 /// an earlier release has kept may be wrong. A change to one operation needs only a new revision in
 /// its [outline](halocline_core::Operator::outline).
-pub const VERSION: u32 = 4;
+pub const VERSION: u32 = 5;
 
 #[cfg(target_endian = "big")]
 compile_error!("cells are cast from little-endian bytes, so a little-endian CPU is needed");

@@ -51,9 +51,7 @@ impl Custody {
 
     /// Whether a node adds to the protection that some others give.
     pub fn adds(&self, node: NodeId, others: &[NodeId]) -> bool {
-        self.admits(node)
-            && !others.contains(&node)
-            && !self.racks.crowds(node, others.iter().copied())
+        self.admits(node) && !self.racks.crowds(node, others.iter().copied())
     }
 
     /// As many of some nodes as count together, preferring the first.

@@ -65,11 +65,3 @@ pub struct Dispute {
     /// What differed, for the message of a job that has to fail.
     pub what: String,
 }
-
-impl Dispute {
-    /// The report of a *short vote*: a value was taken that fewer than three nodes had found, since
-    /// others were lost. It is the only one that is settled though nobody was outvoted.
-    pub fn short_vote(job: JobId, attempt: u32) -> Self {
-        Self { job, attempt, outvoted: BTreeSet::new(), is_settled: true, what: String::new() }
-    }
-}

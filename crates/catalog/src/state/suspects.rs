@@ -3,7 +3,6 @@
 //! Every value that nodes share is checked, or is a part of the key of whatever is made from it. So
 //! only a suspect's own work is in doubt, and it reuses none of that, even after it is cleared. If
 //! no vote can say who erred, the *epoch* is raised, which is in every key and so hides all work.
-//! So it is when a node is named after a short vote, since other nodes may have copied its errors.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -25,7 +24,8 @@ pub(super) struct Suspects {
     /// See [`Scrutiny::cleared`].
     #[serde(default)]
     cleared: BTreeMap<NodeId, JobId>,
-    /// Whether any value has been taken on a [short vote](Dispute::short_vote) in this epoch.
+    /// Whether a release before 0.5.0 took a value on fewer than three votes in this epoch. Its log
+    /// says so by a dispute that is settled though nobody was outvoted.
     #[serde(default)]
     has_short_votes: bool,
 }

@@ -21,7 +21,7 @@ pub enum Verdict {
     /// It answers, but the catalog refuses its receipts. Others can still copy from it. A node that
     /// cannot reach the catalog may not know that its incarnation has ended.
     Stale,
-    /// It does not answer. That excuses no vote, since the coordinator may be the one cut off.
+    /// It does not answer, but the coordinator may be the one cut off.
     Silent,
     /// It does not answer, and the catalog's leader has missed it too.
     Missed,
@@ -34,7 +34,7 @@ impl Verdict {
         matches!(self, Self::Sound | Self::Stale)
     }
 
-    /// Whether it counts as one of the two faults, and so owes no vote.
+    /// Whether others confirm that it is down.
     pub fn is_lost(self) -> bool {
         matches!(self, Self::Missed | Self::Unreachable)
     }

@@ -28,7 +28,6 @@ use super::{
 };
 use crate::{
     chart::{Chart, Shown},
-    crosscheck::report_short_vote,
     local::LocalNode,
     timeouts,
     wire::{Assignment, Forward, Heard, Inspection, Progress, RunId, Setup},
@@ -162,7 +161,6 @@ impl Polling<'_> {
         let mut ticks = interval(timeouts::STAFFING_PERIOD);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            let had_short_vote = self.tally.has_short_vote();
             let with_new_tasks = tokio::select! {
                 biased;
                 _ = ticks.tick() => {
@@ -175,9 +173,6 @@ impl Polling<'_> {
                     continue;
                 }
             };
-            if self.tally.has_short_vote() && !had_short_vote {
-                report_short_vote(&local.catalog, self.run);
-            }
             if let Some(shards) = self.tally.finished()? {
                 return Ok(shards);
             }

@@ -1,6 +1,11 @@
 //! Asking witnesses until a vote on one node's value has a winner, or nobody is left to ask.
 
-use std::{collections::VecDeque, future::pending, pin::pin, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    future::pending,
+    pin::pin,
+    time::Duration,
+};
 
 use futures::{
     FutureExt, StreamExt,
@@ -8,16 +13,12 @@ use futures::{
     stream::FuturesUnordered,
 };
 use halocline_catalog::Catalog;
-use halocline_core::{Counter, Digest, Error, NodeId, Peer, Result, error};
+use halocline_core::{Counter, Digest, Error, NodeId, Peer, Result, ensure};
 use halocline_platform::Account;
 use tokio::time::{Instant, sleep};
 
-use super::vote::{Ballot, Decision};
-use crate::{
-    local::Peers,
-    timeouts,
-    wire::{Suspects, Vote},
-};
+use super::vote::{Ballot, QUORUM};
+use crate::{local::Peers, timeouts, wire::Suspects};
 
 /// The nodes that one question may be put to.
 pub trait Panel: Sync {
@@ -27,6 +28,11 @@ pub trait Panel: Sync {
     /// Those to turn to if the others do not settle it. Their answers cost far more.
     fn spares(&self) -> Vec<Peer> {
         Vec::new()
+    }
+
+    /// The equal votes that win.
+    fn quorum(&self) -> usize {
+        QUORUM
     }
 
     /// How long a witness may be silent before the next is asked too.
@@ -39,8 +45,8 @@ pub trait Panel: Sync {
         Box::pin(async {})
     }
 
-    /// One node's vote. None if that node counts as lost.
-    fn ask(&self, node: Peer, is_spare: bool) -> BoxFuture<'_, Result<Option<Vote<Digest>>>>;
+    /// One node's vote. None if that node is down. A spare is lent all that it needs.
+    fn ask(&self, node: Peer, is_spare: bool) -> BoxFuture<'_, Result<Option<Digest>>>;
 }
 
 /// One vote that this node holds.
@@ -66,38 +72,48 @@ impl Canvass<'_> {
     /// This node's own failure is the better message, so a witness's never cuts it short.
     pub async fn hold<T>(
         &self,
-        own: impl Future<Output = Result<(T, Vote<Digest>)>>,
+        own: impl Future<Output = Result<(T, Digest)>>,
     ) -> Result<(T, Outcome)> {
         let (mut own, mut value, started) = (pin!(own), None, Instant::now());
         let (mut witnesses, mut spares) = (VecDeque::from(self.witnesses()), None);
-        let (mut ballot, mut lost, mut failure) = (Ballot::default(), 0, None);
+        let (mut ballot, mut failures) = (Ballot::new(self.panel.quorum()), BTreeMap::new());
+        // A witness that gave no vote may have lost its source, or restarted. It can still be a spare.
+        let mut second_tries = VecDeque::new();
         // A node that is slow or overdue is not awaited, though its answer still counts.
         let (mut asked, mut awaited) = (FuturesUnordered::new(), Vec::new());
         let mut patience = None;
         loop {
-            let winner = ballot.winner(lost);
-            let wanted = ballot.votes_wanted(lost).saturating_sub(value.is_none().into());
-            while winner.is_none() && awaited.len() < wanted {
+            let agreed = ballot.winner();
+            let wanted = ballot.votes_wanted().saturating_sub(value.is_none().into());
+            while agreed.is_none() && awaited.len() < wanted {
                 let is_spare = witnesses.is_empty();
                 let spare = || spares.get_or_insert_with(|| self.panel.spares().into_iter()).next();
-                let Some(node) = witnesses.pop_front().or_else(spare) else { break };
-                asked.push(self.hear(node.clone(), is_spare));
-                awaited.extend(Some(node).filter(|node| !self.peers.is_slow(node.id)));
+                let next = witnesses.pop_front().or_else(spare);
+                let Some(node) = next.or_else(|| second_tries.pop_front()) else { break };
+                asked.push(self.hear(node.clone(), is_spare).map(move |it| (it, is_spare)));
+                if self.catalog.hears(node.id) && !self.peers.is_slow(node.id) {
+                    awaited.push(node);
+                }
             }
-            let is_over = winner.is_some() || wanted == 0 || asked.is_empty();
+            let is_over = agreed.is_some() || wanted == 0 || asked.is_empty();
             if let Some(value) = value.take_if(|_| is_over) {
-                let agreed =
-                    if winner.is_some() { winner } else { self.close(&ballot, lost, failure)? };
+                if agreed.is_none() {
+                    self.ensure_tied(&ballot, failures.into_values().next())?;
+                }
                 return Ok((value, Outcome { ballot, agreed }));
             }
             tokio::select! {
                 biased;
-                Some((node, answer)) = asked.next() => {
-                    awaited.retain(|peer| peer.id != node);
+                Some(((node, answer), was_spare)) = asked.next() => {
+                    awaited.retain(|peer| peer.id != node.id);
+                    failures.remove(&node.id);
                     match answer {
-                        Ok(Some(vote)) => ballot.cast(node, vote, self.suspects),
-                        Ok(None) => lost += 1,
-                        Err(cause) => drop(failure.get_or_insert(cause)),
+                        Ok(Some(vote)) => ballot.cast(node.id, vote, self.suspects),
+                        Ok(None) => {}
+                        Err(cause) => drop(failures.insert(node.id, cause)),
+                    }
+                    if !was_spare && !ballot.has_voted(node.id) {
+                        second_tries.push_back(node);
                     }
                 }
                 own = &mut own, if value.is_none() => {
@@ -124,25 +140,30 @@ impl Canvass<'_> {
         witnesses
     }
 
-    async fn hear(&self, node: Peer, is_spare: bool) -> (NodeId, Result<Option<Vote<Digest>>>) {
-        tokio::select! {
+    async fn hear(&self, node: Peer, is_spare: bool) -> (Peer, Result<Option<Digest>>) {
+        let answer = tokio::select! {
             biased;
-            () = self.until_missed(&node) => (node.id, Ok(None)),
-            answer = self.panel.ask(node.clone(), is_spare) => (node.id, answer),
-        }
+            () = self.until_missed(&node) => Ok(None),
+            answer = self.panel.ask(node.clone(), is_spare) => answer,
+        };
+        (node, answer)
     }
 
     /// The leader's word is not enough, since it also misses a node whose heartbeat is merely late,
     /// or whose disk takes no writes.
     async fn until_missed(&self, node: &Peer) {
         loop {
-            while self.catalog.hears(node.id) {
-                sleep(timeouts::WITNESS_POLL).await;
-            }
+            self.until_unheard(node.id).await;
             self.peers.silence_unless_known(node, timeouts::HEDGE_SILENCE).await;
             if !self.catalog.hears(node.id) {
                 return;
             }
+        }
+    }
+
+    async fn until_unheard(&self, node: NodeId) {
+        while self.catalog.hears(node) {
+            sleep(timeouts::WITNESS_POLL).await;
         }
     }
 
@@ -164,8 +185,10 @@ impl Canvass<'_> {
         let slowness = select_all(Vec::from_iter(awaited.iter().map(slowness)));
         let silence = |peer| self.peers.silence(peer, self.panel.max_silence()).boxed();
         let silence = select_all(Vec::from_iter(awaited.iter().map(silence)));
+        let unheard = select_all(awaited.iter().map(|peer| self.until_unheard(peer.id).boxed()));
         tokio::select! {
             biased;
+            ((), place, _) = unheard => Some(awaited[place].id),
             ((), place, _) = silence, if has_witnesses_left => Some(awaited[place].id),
             ((), place, _) = slowness => Some(awaited[place].id),
             () = impatience, if wait.is_some() => None,
@@ -173,19 +196,10 @@ impl Canvass<'_> {
     }
 
     /// A node that has failed to answer may do so next time, so its failure is no tie.
-    fn close(
-        &self,
-        ballot: &Ballot<Digest>,
-        lost: usize,
-        failure: Option<Error>,
-    ) -> Result<Option<Digest>> {
-        match (ballot.close(lost, self.catalog.members().len()), failure) {
-            (Decision::Agreed(hash), _) => Ok(Some(hash)),
-            (_, Some(failure)) => Err(failure),
-            (Decision::Tied, None) => Ok(None),
-            (Decision::Pending, None) => {
-                Err(error!(Unavailable, "too few nodes can check node {}", self.catalog.me().addr))
-            }
-        }
+    fn ensure_tied(&self, ballot: &Ballot<Digest>, failure: Option<Error>) -> Result<()> {
+        failure.map_or(Ok(()), Err)?;
+        let addr = &self.catalog.me().addr;
+        ensure!(ballot.is_split(), Unavailable, "too few nodes can check node {addr}");
+        Ok(())
     }
 }

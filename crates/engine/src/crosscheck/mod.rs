@@ -33,7 +33,7 @@ use tokio::{task::JoinHandle, time::sleep};
 use crate::{
     local::Peers,
     timeouts,
-    wire::{Policy, RunId, Setup, Subject, Vote},
+    wire::{Policy, RunId, Setup, Subject},
 };
 
 /// What a cross-check needs of the run whose values it checks.
@@ -43,9 +43,6 @@ pub trait Author: Send + Sync {
 
     /// Ends once the run has stood still for a while, on all nodes.
     fn standstill(&self) -> BoxFuture<'_, ()>;
-
-    /// The run's vote for a hash that it has just found.
-    fn vote(&self, hash: Digest) -> Vote<Digest>;
 }
 
 /// Why a node computes something.
@@ -79,7 +76,6 @@ pub struct CrossCheck {
     account: Account,
     /// Whether this node is set aside, or has lost a vote in this run.
     is_barred: AtomicBool,
-    has_short_vote: AtomicBool,
 }
 
 impl CrossCheck {
@@ -92,16 +88,7 @@ impl CrossCheck {
         account: Account,
     ) -> Self {
         let is_barred = (policy.suspects.get(&catalog.me().id) == Some(&Sanction::SetAside)).into();
-        Self {
-            run,
-            author,
-            policy,
-            catalog,
-            peers,
-            account,
-            is_barred,
-            has_short_vote: false.into(),
-        }
+        Self { run, author, policy, catalog, peers, account, is_barred }
     }
 
     /// Whether this node is under suspicion.
@@ -134,26 +121,13 @@ impl CrossCheck {
         if role == Role::Witness || self.catalog.copies() == 1 {
             return own.await;
         }
-        let own = own.map_ok(|value| {
-            let vote = self.author.vote(hash(&value));
-            (value, vote)
-        });
-        self.check_vote(claim, own).await
-    }
-
-    /// The same for an author that casts its own vote.
-    pub async fn check_vote<T>(
-        &self,
-        claim: Claim,
-        own: impl Future<Output = Result<(T, Vote<Digest>)>>,
-    ) -> Result<T> {
-        if self.catalog.copies() == 1 {
-            return Ok(own.await?.0);
-        }
         self.admit()?;
         let Self { catalog, peers, account, policy: Policy { suspects, .. }, .. } = self;
         let (panel, max_wait) = (&Checkers { crosscheck: self, claim: &claim }, claim.max_wait);
-        let own = own.map_ok(|(value, vote)| ((value, vote.value), vote));
+        let own = own.map_ok(|value| {
+            let vote = hash(&value);
+            ((value, vote), vote)
+        });
         let canvass = Canvass { catalog, peers, account, suspects, panel, max_wait };
         let ((value, hash), outcome) = canvass.hold(own).await?;
         self.conclude(&claim, hash, outcome).await.map(|()| value)
@@ -178,9 +152,6 @@ impl CrossCheck {
         let (me, Outcome { ballot, agreed }) = (self.catalog.me(), outcome);
         let outvoted = agreed.map(|hash| ballot.dissenters(hash)).unwrap_or_default();
         let has_won = agreed == Some(own);
-        if has_won && ballot.is_short(own) && !self.has_short_vote.swap(true, Relaxed) {
-            report_short_vote(&self.catalog, self.run);
-        }
         if !has_won {
             self.is_barred.store(true, Relaxed);
         }
@@ -201,11 +172,6 @@ impl CrossCheck {
         tracing::error!(job = %self.run.stage.job, outvoted = ?dispute.outvoted, "{}", dispute.what);
         drop(spawn_report(self.catalog.clone(), dispute).await);
     }
-}
-
-/// Tells the catalog, in the background, that a run has had a [short vote](Dispute::short_vote).
-pub fn report_short_vote(catalog: &Catalog, run: RunId) {
-    drop(spawn_report(catalog.clone(), Dispute::short_vote(run.stage.job, run.attempt)));
 }
 
 /// A report must outlive its run, which another replica's answer may bring to its end.

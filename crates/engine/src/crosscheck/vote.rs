@@ -1,14 +1,13 @@
 //! Deciding which of several nodes' values for the same thing is right.
 //!
-//! Two nodes may be faulty at once, and may err alike. So a value is right once the nodes that found
-//! it, and those that are known to be faulty, together number three.
+//! Two nodes may be faulty at once, and may err alike. So a value is right once three nodes have
+//! found it. No loss lowers that number, since any node can borrow a source and vote.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use halocline_catalog::Sanction;
 use halocline_core::NodeId;
 
-use crate::wire::{Suspects, Vote};
+use crate::wire::Suspects;
 
 /// One more than the nodes that may be faulty at once.
 pub const QUORUM: usize = 3;
@@ -28,33 +27,36 @@ pub enum Decision<T> {
 
 /// The value that each node computed.
 #[derive(Clone, Debug)]
-pub struct Ballot<T>(BTreeMap<NodeId, (Vote<T>, Option<Sanction>)>);
-
-impl<T> Default for Ballot<T> {
-    fn default() -> Self {
-        Self(BTreeMap::new())
-    }
+pub struct Ballot<T> {
+    votes: BTreeMap<NodeId, T>,
+    /// The voters that are not under suspicion.
+    sound: BTreeSet<NodeId>,
+    quorum: usize,
 }
 
 impl<T: Copy + Eq> Ballot<T> {
-    pub fn cast(&mut self, voter: NodeId, vote: Vote<T>, suspects: &Suspects) {
-        self.0.insert(voter, (vote, suspects.get(&voter).copied()));
+    /// A vote that so many equal values win.
+    pub fn new(quorum: usize) -> Self {
+        Self { votes: BTreeMap::new(), sound: BTreeSet::new(), quorum }
     }
 
-    pub fn holds(&self, voter: NodeId, vote: Vote<T>) -> bool {
-        self.0.get(&voter).is_some_and(|(cast, _)| *cast == vote)
+    pub fn cast(&mut self, voter: NodeId, value: T, suspects: &Suspects) {
+        self.votes.insert(voter, value);
+        if !suspects.contains_key(&voter) {
+            self.sound.insert(voter);
+        }
     }
 
     pub fn has_voted(&self, node: NodeId) -> bool {
-        self.0.contains_key(&node)
+        self.votes.contains_key(&node)
     }
 
     pub fn vote_of(&self, node: NodeId) -> Option<T> {
-        self.0.get(&node).map(|(vote, _)| vote.value)
+        self.votes.get(&node).copied()
     }
 
     pub fn voters(&self) -> impl ExactSizeIterator<Item = NodeId> {
-        self.0.keys().copied()
+        self.votes.keys().copied()
     }
 
     /// The nodes that voted for anything but `value`.
@@ -62,134 +64,71 @@ impl<T: Copy + Eq> Ballot<T> {
         self.voters().filter(|&node| self.vote_of(node) != Some(value)).collect()
     }
 
-    /// The value that has a quorum, given that this many nodes which have not voted are `lost`.
-    pub fn winner(&self, lost: usize) -> Option<T> {
-        self.leader().filter(|&value| self.weight(value, lost) >= QUORUM)
-    }
-
-    /// Whether a value can have won only because some nodes counted as faulty.
-    pub fn is_short(&self, value: T) -> bool {
-        self.voters().len() - self.dissenters(value).len() < QUORUM
-    }
-
-    /// The fewest further votes that could give it a winner. None are of use once there are enough.
-    pub fn votes_wanted(&self, lost: usize) -> usize {
-        let best = self.0.values().map(|(vote, _)| self.weight(vote.value, lost)).max();
-        let wanted = QUORUM.saturating_sub(best.unwrap_or(lost)).max(1);
-        wanted.min(ENOUGH_NODES.saturating_sub(self.values(|it| it.is_none()).len()))
-    }
-
-    /// Decides a vote that has no winner, and will get no more votes from a cluster of this many
-    /// `nodes`. One that has shrunk below five has had its losses, so a majority wins there.
-    pub fn close(&self, lost: usize, nodes: usize) -> Decision<T> {
-        let all = self.values(|_| true);
-        let is_unanimous = all.iter().all(|value| *value == all[0]);
-        match self.leader() {
-            Some(value) if is_unanimous && all.len() + lost >= QUORUM => Decision::Agreed(value),
-            Some(value) if nodes < ENOUGH_NODES && all.len() > 1 => Decision::Agreed(value),
-            _ if is_unanimous => Decision::Pending,
-            _ => Decision::Tied,
-        }
-    }
-
-    /// A node's kept work may date from when it was one of two other faults. So the faults of today
-    /// add weight only to votes that were worked out afresh.
-    fn weight(&self, value: T, lost: usize) -> usize {
-        let agreeing = || self.0.values().filter(|(vote, _)| vote.value == value);
-        let fresh =
-            agreeing().filter(|(vote, it)| it.is_none() && !vote.rests_on_kept_work).count();
-        let faulty = lost + self.values(|sanction| sanction.is_some()).len();
-        agreeing().count().max(if fresh > 0 { fresh + faulty } else { 0 })
-    }
-
-    /// The only value that may win. A suspect may share its fault with a node that has not been
-    /// caught yet, so its vote never helps to outvote a sound node.
-    fn leader(&self) -> Option<T> {
-        let (sound, all) = (self.values(|sanction| sanction.is_none()), self.values(|_| true));
-        let counted = self.values(|sanction| sanction != Some(Sanction::SetAside));
-        majority(&sound).or(match (&sound[..], majority(&all)) {
-            ([], value) => value,
-            (&[own], Some(value)) if own == value => Some(own),
-            (&[own], None) if counted.len() == 1 && all.len() <= 2 => Some(own),
-            _ => None,
+    /// The value that has a quorum. A suspect may share its fault with a node that has not been
+    /// caught yet, so sound nodes are outvoted only by more that are sound.
+    pub fn winner(&self) -> Option<T> {
+        self.votes.values().copied().find(|&value| {
+            let against = self.sound.iter().filter(|node| self.votes[node] != value).count();
+            self.count(value) >= self.quorum && (against == 0 || 2 * against < self.sound.len())
         })
     }
 
-    /// The votes of the nodes with certain sanctions.
-    fn values(&self, is_wanted: impl Fn(Option<Sanction>) -> bool) -> Vec<T> {
-        self.0.values().filter(|(_, it)| is_wanted(*it)).map(|(vote, _)| vote.value).collect()
+    /// The fewest further votes that could give it a winner. None are of use once there are enough.
+    pub fn votes_wanted(&self) -> usize {
+        let best = self.votes.values().map(|&value| self.count(value)).max().unwrap_or(0);
+        let wanted = self.quorum.saturating_sub(best).max(1);
+        wanted.min(ENOUGH_NODES.saturating_sub(self.sound.len()))
     }
-}
 
-/// The value that has at least two votes, and more than half of them.
-fn majority<T: Copy + Eq>(votes: &[T]) -> Option<T> {
-    let count = |value: &T| votes.iter().filter(|vote| *vote == value).count();
-    votes.iter().copied().find(|value| count(value) >= 2 && 2 * count(value) > votes.len())
+    /// Whether any two votes differ.
+    pub fn is_split(&self) -> bool {
+        self.votes.values().any(|&value| self.count(value) < self.votes.len())
+    }
+
+    fn count(&self, value: T) -> usize {
+        self.votes.values().filter(|&&vote| vote == value).count()
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::{Decision::*, *};
+    use halocline_catalog::Sanction;
 
-    /// Node `n` casts the `n`th letter, which is a capital if it rests on kept work. Nodes 0 and 1
-    /// have these sanctions.
-    fn ballot(votes: &str, sanctions: &[Sanction]) -> Ballot<char> {
-        let (mut ballot, nodes) = (Ballot::default(), (0..).map(NodeId));
-        let suspects = nodes.clone().zip(sanctions.iter().copied()).collect();
-        for (node, letter) in nodes.zip(votes.chars()) {
-            let value = letter.to_ascii_lowercase();
-            ballot.cast(node, Vote { value, rests_on_kept_work: value != letter }, &suspects);
+    use super::*;
+
+    /// Node `n` casts the `n`th letter, which is a capital if the node is a suspect.
+    fn ballot(votes: &str) -> Ballot<char> {
+        let mut ballot = Ballot::new(QUORUM);
+        for (node, letter) in (0..).map(NodeId).zip(votes.chars()) {
+            let suspect = letter.is_uppercase().then_some((node, Sanction::SetAside));
+            ballot.cast(node, letter.to_ascii_lowercase(), &suspect.into_iter().collect());
         }
         ballot
     }
 
     #[test]
-    fn equal_votes_and_losses_together_must_reach_three() {
-        for (votes, lost) in [("aaa", 0), ("aa", 1), ("a", 2), ("baa", 1), ("bbaaa", 0)] {
-            assert_eq!(ballot(votes, &[]).winner(lost), Some('a'), "{votes}");
+    fn only_three_equal_votes_win() {
+        for votes in ["aaa", "baaa", "bbaaa", "bcaaa"] {
+            assert_eq!(ballot(votes).winner(), Some('a'), "{votes}");
         }
-        for (votes, lost) in [("", 3), ("a", 1), ("aa", 0), ("ab", 2), ("baa", 0), ("bbaa", 1)] {
-            assert_eq!(ballot(votes, &[]).winner(lost), None, "{votes}");
+        for votes in ["", "a", "aa", "ab", "baa", "bbaa", "Baa", "BBa", "AA"] {
+            assert_eq!(ballot(votes).winner(), None, "{votes}");
         }
-    }
-
-    #[test]
-    fn losses_add_no_weight_to_kept_work() {
-        assert_eq!(ballot("AA", &[]).winner(1), None);
-        assert_eq!(ballot("Aa", &[]).winner(1), None);
-        assert_eq!(ballot("AAA", &[]).winner(0), Some('a'));
-        assert_eq!(ballot("AAb", &[]).close(2, 5), Tied);
     }
 
     #[test]
     fn no_more_votes_are_wanted_than_could_settle_it() {
-        let wanted = |votes| ballot(votes, &[]).votes_wanted(0);
+        let wanted = |votes| ballot(votes).votes_wanted();
         assert_eq!(["", "a", "ab", "aab", "aabb", "aabbc"].map(wanted), [3, 2, 2, 1, 1, 0]);
     }
 
     #[test]
-    fn a_mere_majority_wins_only_in_a_cluster_that_has_shrunk() {
-        assert_eq!([3, 5].map(|nodes| ballot("baa", &[]).close(0, nodes)), [Agreed('a'), Tied]);
-        assert_eq!([3, 5].map(|nodes| ballot("aa", &[]).close(0, nodes)), [Agreed('a'), Pending]);
-        assert_eq!(ballot("a", &[]).close(1, 3), Pending);
-        for votes in ["ab", "abc", "aabb"] {
-            assert_eq!(ballot(votes, &[]).close(1, 4), Tied);
+    fn suspects_never_outvote_the_sound_nodes() {
+        for votes in ["AAAb", "AAab", "Aaabb"] {
+            assert_eq!(ballot(votes).winner(), None, "{votes}");
         }
-    }
-
-    #[test]
-    fn a_suspect_counts_as_a_fault_and_never_helps_to_outvote_a_sound_node() {
-        let (watched, one) = ([Sanction::Watched], [Sanction::SetAside]);
-        assert_eq!(ballot("a", &watched).close(2, 5), Pending);
-        assert_eq!(ballot("ab", &watched).close(1, 5), Tied);
-        assert_eq!(ballot("ab", &one).winner(1), Some('b'));
-        assert_eq!(ballot("aa", &one).winner(0), None);
-        assert_eq!(ballot("aab", &one).close(0, 3), Tied);
-        assert_eq!(ballot("aabb", &one).winner(0), Some('b'));
-        let both = [Sanction::SetAside; 2];
-        assert_eq!(ballot("aa", &both).winner(1), None);
-        assert_eq!(ballot("aa", &both).close(1, 5), Agreed('a'));
-        assert_eq!(ballot("aab", &both).close(0, 3), Tied);
-        assert_eq!(ballot("aba", &both).winner(0), Some('a'));
+        for votes in ["AAa", "BBaaa", "Aaab"] {
+            assert_eq!(ballot(votes).winner(), Some('a'), "{votes}");
+        }
     }
 }

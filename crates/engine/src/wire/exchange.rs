@@ -80,8 +80,8 @@ impl fmt::Display for Subject {
 /// A witness's answer.
 #[derive(Serialize, Deserialize)]
 pub struct Opinion {
-    /// None if it counts as lost: its copy of the source is damaged or missing, or its disk has stalled.
-    pub vote: Option<super::Vote<Digest>>,
+    /// None if its disk has stalled.
+    pub vote: Option<Digest>,
     pub counts: Counters,
 }
 

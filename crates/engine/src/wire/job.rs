@@ -15,7 +15,7 @@ use halocline_platform::Spent;
 use halocline_store::{Manifest, parity::Imprint};
 use serde::{Deserialize, Serialize};
 
-use super::{Folded, Policy, StripePlan, Vote};
+use super::{Folded, Policy, StripePlan};
 use crate::chart::{Chart, Phase};
 
 /// One try at one stage. A job is tried again only after some nodes have disagreed.
@@ -169,9 +169,7 @@ pub struct Report {
     pub incarnation: u64,
     pub tasks: BTreeMap<u32, (TaskNumber, TaskState)>,
     /// What it found for each shard that it has worked out itself. A copy is no vote.
-    pub votes: BTreeMap<u32, Vote<Outline>>,
-    /// The shards that it has failed to make because its copy of their source is damaged or missing.
-    pub lost_sources: BTreeSet<u32>,
+    pub votes: BTreeMap<u32, Outline>,
     /// The output's bricks that it has made.
     pub bricks_done: u64,
     /// The bricks that it has made or copied, plus those of which it has made a total or a boundary.

@@ -11,20 +11,6 @@ use super::RunId;
 /// The nodes that are under suspicion.
 pub type Suspects = BTreeMap<NodeId, Sanction>;
 
-/// What one node found.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Vote<T> {
-    pub value: T,
-    /// Whether it used any of that node's earlier work, which no vote may ever have confirmed.
-    pub rests_on_kept_work: bool,
-}
-
-impl<T> Vote<T> {
-    pub fn fresh(value: T) -> Self {
-        Self { value, rests_on_kept_work: false }
-    }
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Policy {
     /// Whether even the totals that the stage's balance confirms have witnesses. The balance shows

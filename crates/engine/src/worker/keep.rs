@@ -24,7 +24,7 @@ use crate::{
     Phase,
     local::{Row, WrittenRow},
     source::Source,
-    wire::{Folded, Outline, StripePlan, Vote},
+    wire::{Folded, Outline, StripePlan},
 };
 
 /// The rows that may be open besides those that the slowest member is working on.
@@ -54,7 +54,6 @@ struct Findings {
     manifest: Manifest,
     balance: u128,
     imprint: Imprint,
-    rests_on_kept_work: bool,
 }
 
 /// Makes and seals this node's parity of a stripe, whose members have these bricks, in order. It
@@ -64,7 +63,7 @@ pub async fn keep(
     maker: &Maker,
     plan @ StripePlan { stripe, nodes, lanes, .. }: &StripePlan,
     bricks: Vec<Vec<BrickId>>,
-) -> Result<Vec<(Vote<Outline>, Folded)>> {
+) -> Result<Vec<(Outline, Folded)>> {
     let Context { local, id, resources, .. } = context;
     let which = nodes[bricks.len()..].iter().position(|&node| node == local.me().id);
     let which = which.ok_or_else(|| error!(Unavailable, "this node does not keep that stripe"))?;
@@ -92,18 +91,16 @@ pub async fn keep(
             member.manifest.0.insert(entry.key.brick, entry);
             member.balance = member.balance.wrapping_add(balance);
             member.imprint.add(imprint);
-            member.rests_on_kept_work |= origin != Origin::New;
             reused.extend((origin != Origin::New).then_some(entry.key.brick));
         }
     }
     local.store.seal(shard, &rows, resources.output_account()).await?;
     context.progress.note_reused_in_rows(reused);
     let (stripe, parity) = (Digest::of_value(stripe), rows.hash());
-    let report = |Findings { manifest, balance, imprint, rests_on_kept_work }| {
+    let report = |Findings { manifest, balance, imprint }| {
         let folded =
             Folded { stripe, shard: shard.index, parity, stored_bytes, attestation, imprint };
-        let value = Outline { manifest: manifest.hash(), balance };
-        (Vote { value, rests_on_kept_work: rests_on_kept_work || context.has_resumed() }, folded)
+        (Outline { manifest: manifest.hash(), balance }, folded)
     };
     Ok(members.into_iter().map(report).collect())
 }

@@ -168,6 +168,6 @@ impl Worker {
         };
         let vote = run.outlive(self.opinions.vote(run.clone(), call)).await?;
         self.local.platform.host.reached("opinion.before_send");
-        Ok(Opinion { vote, counts: run.take_exchange_counts() })
+        Ok(Opinion { vote: Some(vote), counts: run.take_exchange_counts() })
     }
 }

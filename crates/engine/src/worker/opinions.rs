@@ -10,7 +10,7 @@ use super::{
     exchange::{Memo, Until, Weigh},
     run::Run,
 };
-use crate::wire::{GetOpinion, Subject, Vote};
+use crate::wire::{GetOpinion, Subject};
 
 /// About what the memo holds for one opinion, and how many it keeps.
 const OPINION_BYTES: u64 = 256;
@@ -18,9 +18,9 @@ const KEPT: u64 = 4096;
 
 /// The opinions that are being formed or were given lately. An author that is kept waiting asks
 /// again, and that must not start another pass.
-pub struct Opinions(Memo<Digest, Option<Vote<Digest>>>);
+pub struct Opinions(Memo<Digest, Digest>);
 
-impl Weigh for Option<Vote<Digest>> {
+impl Weigh for Digest {
     fn bytes(&self) -> u64 {
         OPINION_BYTES
     }
@@ -32,7 +32,7 @@ impl Opinions {
     }
 
     /// See [`Opinion::vote`](crate::wire::Opinion::vote).
-    pub async fn vote(&self, run: Arc<Run>, question: GetOpinion) -> Result<Option<Vote<Digest>>> {
+    pub async fn vote(&self, run: Arc<Run>, question: GetOpinion) -> Result<Digest> {
         let key = Digest::of_value(&question);
         // An author that has had its votes elsewhere leaves a slow witness no backlog.
         let is_partial = matches!(question.subject, Subject::Partial { .. });

@@ -34,7 +34,7 @@ use crate::{
     timeouts,
     wire::{
         Folded, Loan, Outline, Outlook, Report, RunId, Sealed, Setup, ShardTask, Spec, StripePlan,
-        TaskNumber, TaskState, Vote,
+        TaskNumber, TaskState,
     },
 };
 
@@ -179,7 +179,7 @@ impl Run {
         indices.into_iter().for_each(|index| progress.end_task(index, state.clone()));
     }
 
-    async fn keep_stripe(&self, members: &[u32]) -> Result<Vec<(Vote<Outline>, Folded)>> {
+    async fn keep_stripe(&self, members: &[u32]) -> Result<Vec<(Outline, Folded)>> {
         let plan = self.context.stripes.of(members[0]).filter(|it| it.stripe.members == members);
         let plan = plan.ok_or_else(|| error!(Unavailable, "a stripe has given way to copies"))?;
         let wanted = members.to_vec();
@@ -254,9 +254,7 @@ impl Run {
         self.context.resources.line_up(shard.index, &bricks);
         let make = |brick| self.maker.make(shard, brick).boxed();
         let sealed = seal(&self.context, shard, bricks, at_once, make).await?;
-        let rests_on_kept_work = self.maker.rests_on_kept_work(&sealed);
-        let vote = Vote { value: sealed.outline(), rests_on_kept_work };
-        self.context.progress.note_vote(shard.index, vote);
+        self.context.progress.note_vote(shard.index, sealed.outline());
         Ok(sealed)
     }
 

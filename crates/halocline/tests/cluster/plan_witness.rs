@@ -130,7 +130,7 @@ async fn labels_that_one_node_works_out_are_checked() {
 
 #[tokio::test]
 async fn the_answer_to_a_plan_is_checked_with_two_nodes_down() {
-    let mut lab = Lab::start("--nodes 5").await;
+    let mut lab = Lab::start("--nodes 6").await;
     lab.put("sea", sea(1)).await;
     lab.spoil(ODD).await;
     lab.kill(&[1, 2]).await;

@@ -156,9 +156,9 @@ fn wrong_checkpoints_do_not_win_once_the_third_replica_is_down() {
     }
 }
 
-/// The first job meets three faults, and so commits wrong cells. No later one may.
+/// The first job meets three faults, and so fails, with wrong bricks on one disk.
 #[test]
-fn copies_of_a_lone_nodes_bricks_are_not_reused_once_it_is_named() {
+fn a_lone_nodes_bricks_are_neither_committed_nor_reused() {
     let cluster = five_nodes(0, 1 << 20);
     let client = Client::new(&cluster, fastrand::Rng::with_seed(1));
     cluster.run(async {
@@ -169,7 +169,11 @@ fn copies_of_a_lone_nodes_bricks_are_not_reused_once_it_is_named() {
         spoil(&cluster.machines[wrong], "cells");
         down.iter().for_each(|&node| cluster.machines[node].crash());
         cluster.sleep(10 * SECOND).await;
-        client.wait(&client.derive(&source, &cumsum(), "c").await.unwrap()).await;
+        let id = client.derive(&source, &cumsum(), "c").await.unwrap().id;
+        let watch =
+            async move |it: halocline_engine::Engine| it.coordinator().watch(id, 60 * SECOND).await;
+        let (first, _) = cluster.ask(wrong, watch).await.unwrap();
+        assert!(matches!(first.state, JobState::Failed { .. }), "{first:?}");
         assert!(suspects(&client).await.is_empty());
 
         down.iter().for_each(|&node| cluster.boot(node));

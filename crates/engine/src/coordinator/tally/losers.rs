@@ -1,7 +1,7 @@
 //! Stopping the tasks that other nodes have beaten.
 //!
 //! A task is stopped only once its shard has all its votes and receipts without it, or, if it stores
-//! no copy, once enough others are at work. It then counts for nothing, so it excuses no vote. If the
+//! no copy, once enough others are at work. It then counts for nothing. If the
 //! shard falls short again, its node may be asked like any other.
 
 use std::collections::BTreeSet;
@@ -55,7 +55,7 @@ impl Tally<'_> {
         self.members_of(plan).all(|shard| {
             let has_votes = || match shard.decision {
                 Decision::Agreed(_) => true,
-                Decision::Pending => self.hopeful_writers(shard) >= self.votes_wanted(shard),
+                Decision::Pending => self.hopeful_writers(shard) >= shard.ballot.votes_wanted(),
                 Decision::Tied => false,
             };
             let is_folding =

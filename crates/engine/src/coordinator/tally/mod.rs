@@ -43,7 +43,8 @@ pub use self::{
 };
 use super::{roll::Roll, shards::ShardPlan};
 use crate::{
-    crosscheck::vote::{Ballot, Decision},
+    crosscheck::vote::{Ballot, Decision, QUORUM},
+    timeouts,
     wire::{
         Descent, Outline, Outlook, Report, ShardTask, StripePlan, Suspects, TaskNumber, TaskState,
     },
@@ -65,8 +66,6 @@ struct Task {
     since: Instant,
     /// How the node last failed at the shard, and with which bricks.
     failure: Option<(Error, Vec<BrickId>)>,
-    /// See [`Report::lost_sources`].
-    lacks_source: bool,
 }
 
 impl Task {
@@ -101,7 +100,12 @@ struct Shard {
 pub struct Tally<'a> {
     roll: &'a mut Roll,
     copies: usize,
+    /// The catalog's view, but with the nodes that are `in_doubt` still alive.
     members: Arc<Vec<Member>>,
+    /// Since when the catalog's leader has missed each node that it misses.
+    missed: BTreeMap<NodeId, Instant>,
+    /// The workers that may only have paused. They keep their tasks, but no stage ends on their receipts.
+    in_doubt: BTreeSet<NodeId>,
     /// For the copies of a shard that no node has proved unable to take.
     custody: Custody,
     stripe_custody: Custody,
@@ -122,7 +126,6 @@ pub struct Tally<'a> {
     loans: BTreeMap<NodeId, u64>,
     headway: Headway,
     pub speeds: Speeds,
-    has_short_vote: bool,
     started: Instant,
     now: Instant,
 }
@@ -143,6 +146,8 @@ impl<'a> Tally<'a> {
             copies,
             custody: Custody::of_copies(&members, copies, &BTreeSet::new()),
             stripe_custody: Custody::of_stripes(&members, copies),
+            missed: members.iter().filter(|it| !it.alive).map(|it| (it.peer.id, now)).collect(),
+            in_doubt: BTreeSet::new(),
             members,
             suspects,
             shards: BTreeMap::new(),
@@ -155,14 +160,15 @@ impl<'a> Tally<'a> {
             loans: BTreeMap::new(),
             headway: Headway::new(patience, now),
             speeds: Speeds::new(plans.values().any(|plan| plan.stripe.is_some()), now),
-            has_short_vote: false,
             started: now,
             now,
         };
         for (index, mut plan) in plans {
             let (voters, order) = (plan.voters.clone(), plan.task.clone());
             let keepers = Vec::from_iter(plan.stripe.iter().flat_map(|it| it.keepers().to_vec()));
-            let (tasks, stopped, ballot, quickest) = Default::default();
+            let (tasks, stopped, quickest) = Default::default();
+            // A cluster that keeps one copy computes nothing twice.
+            let ballot = Ballot::new(copies.min(QUORUM));
             let keepers_may_reuse = plan.stripe.iter().any(|it| it.descent != Descent::New)
                 || keepers.iter().any(|keeper| plan.kept_on.contains(keeper));
             plan.stripe.take_if(|it| it.descent == Descent::Remnant);
@@ -229,9 +235,8 @@ impl<'a> Tally<'a> {
         let (number, state, since) = (self.roll.next_task_number(), TaskState::Working, self.now);
         let Shard { tasks, stopped, .. } = self.shard(index);
         stopped.remove(&peer.id);
-        let (failure, lacks_source) =
-            tasks.remove(&peer.id).map(|it| (it.failure, it.lacks_source)).unwrap_or_default();
-        tasks.insert(peer.id, Task { number, order, state, since, failure, lacks_source });
+        let failure = tasks.remove(&peer.id).and_then(|task| task.failure);
+        tasks.insert(peer.id, Task { number, order, state, since, failure });
     }
 
     pub fn tasks(&self, node: NodeId) -> BTreeMap<u32, (TaskNumber, ShardTask)> {
@@ -278,11 +283,10 @@ impl<'a> Tally<'a> {
                 }
                 _ => {}
             }
-            let lacks_source = report.lost_sources.contains(&index);
-            let mut has_news = (&task.state, task.lacks_source) != (&state, lacks_source);
-            (task.state, task.lacks_source) = (state, lacks_source);
+            let mut has_news = task.state != state;
+            task.state = state;
             if let Some(&vote) = report.votes.get(&index) {
-                has_news |= !shard.ballot.holds(node, vote);
+                has_news |= shard.ballot.vote_of(node) != Some(vote);
                 shard.ballot.cast(node, vote, &self.suspects);
             }
             if has_news || has_new_verdict {
@@ -319,6 +323,7 @@ impl<'a> Tally<'a> {
         now: Instant,
     ) -> Result<BTreeSet<Peer>, Halt> {
         self.roll.note_members(&members, now);
+        let members = self.allow_for_pauses(members, now);
         if members != self.members {
             self.custody = Custody::of_copies(&members, self.copies, &BTreeSet::new());
             self.stripe_custody = Custody::of_stripes(&members, self.copies);
@@ -334,7 +339,29 @@ impl<'a> Tally<'a> {
         self.check_headway().map(|()| changed)
     }
 
-    /// What the workers are told. A lost node is not slow, since it owes no vote.
+    /// A worker that the leader misses gets as long to recover as one that is silent here.
+    fn allow_for_pauses(
+        &mut self,
+        mut members: Arc<Vec<Member>>,
+        now: Instant,
+    ) -> Arc<Vec<Member>> {
+        let missed = members.iter().filter(|it| !it.alive).map(|it| it.peer.id);
+        self.missed = missed.map(|it| (it, *self.missed.get(&it).unwrap_or(&now))).collect();
+        let in_doubt = self.missed.iter().filter(|&(&node, &since)| {
+            now - since < timeouts::earned_silence(since - self.started)
+                && self.shards_of.contains_key(&node)
+                && self.answers(node)
+        });
+        self.in_doubt = in_doubt.map(|(&node, _)| node).collect();
+        if !self.in_doubt.is_empty() {
+            for member in Arc::make_mut(&mut members) {
+                member.alive |= self.in_doubt.contains(&member.peer.id);
+            }
+        }
+        members
+    }
+
+    /// What the workers are told. A lost node is not slow, and may be quick once it returns.
     pub fn outlook(&self) -> Outlook {
         let mut outlook = Outlook { unkept: self.unkept.clone(), ..self.speeds.outlook() };
         outlook.slow.retain(|&node| !self.roll.verdict(node).is_lost());
@@ -360,6 +387,10 @@ impl<'a> Tally<'a> {
         self.check_ties()?;
         let shards = self.finished_so_far();
         assert!(self.shards.keys().all(|it| shards.contains_key(it)), "a shard is unprotected");
+        if shards.values().flat_map(|it| &it.holders).any(|it| self.in_doubt.contains(&it.peer.id))
+        {
+            return Ok(None);
+        }
         match shards.values().fold(0u128, |sum, shard| sum.wrapping_add(shard.sealed.balance)) {
             0 => Ok(Some(shards)),
             _ => Err(Halt::Tied(

@@ -122,10 +122,14 @@ impl Tally<'_> {
         let (want, is_wanted) = match shard.decision {
             Decision::Tied => return None,
             Decision::Pending => {
-                (Want::Maker, hopeful < self.votes_wanted(shard) || self.lacks_writer(shard))
+                (Want::Maker, hopeful < shard.ballot.votes_wanted() || self.lacks_writer(shard))
             }
             _ if self.holders(shard).next().is_none() => (Want::Maker, hopeful == 0),
-            _ if receipts < copies => (Want::Holder, self.prospects(shard).len() < copies),
+            _ if receipts < copies => {
+                // A keeper that is still at work may have a copy to link, once it is free.
+                let keepers = hopeful - self.hopeful_writers(shard);
+                (Want::Holder, self.prospects(shard).len() + keepers < copies)
+            }
             // Heirs come last, or one in a crowded rack would take a substitute's place.
             _ => (Want::Heir, self.unasked_heirs(shard).next().is_some()),
         };

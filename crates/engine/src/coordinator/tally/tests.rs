@@ -6,7 +6,7 @@ use halocline_core::{Counter, Digest, error};
 use super::*;
 use crate::{
     timeouts::{SLOW_TASK, STAGE_HUNG, STAGE_STUCK, TASK_RETRY},
-    wire::{Loan, Sealed, Vote},
+    wire::{Loan, Sealed},
 };
 
 fn peer(id: u64) -> Peer {
@@ -55,11 +55,6 @@ impl Tally<'_> {
         self.hear_in(Report::default(), id, state);
     }
 
-    fn lose_source(&mut self, id: u64) {
-        let failed = TaskState::Failed { error: error!(Corrupt, "rot"), unfinished: Vec::new() };
-        self.hear_in(Report { lost_sources: [0].into(), ..Report::default() }, id, failed);
-    }
-
     fn hear_in(&mut self, report: Report, id: u64, state: TaskState) {
         let (number, _) = self.tasks(NodeId(id))[&0];
         let report = Report { tasks: [(0, (number, state))].into(), ..report };
@@ -68,7 +63,7 @@ impl Tally<'_> {
 
     fn seal(&mut self, id: u64, cells: &str) {
         let (sealed, (_, order)) = (sealed(cells), &self.tasks(NodeId(id))[&0]);
-        let vote = order.gives_vote().then(|| (0, Vote::fresh(sealed.outline())));
+        let vote = order.gives_vote().then(|| (0, sealed.outline()));
         let report = Report { votes: vote.into_iter().collect(), ..Report::default() };
         self.hear_in(report, id, TaskState::Sealed(sealed));
     }
@@ -123,16 +118,25 @@ fn further_nodes_settle_a_dispute_and_replace_its_losers() {
 }
 
 #[test]
-fn one_replicas_word_is_taken_only_once_the_catalog_misses_the_other_two() {
-    let mut tally = tally(Instant::now());
-    tally.seal(0, "unconfirmed");
-    assert!(tally.staffed(&[], 2 * SLOW_TASK).is_empty());
-    tally.lose(NodeId(1));
-    tally.lose(NodeId(2));
-    tally.staffed(&[1], 2 * SLOW_TASK);
-    assert!(!tally.is_agreed());
-    tally.staffed(&[1, 2], 2 * SLOW_TASK);
-    assert!(tally.is_agreed());
+fn no_loss_excuses_a_vote() {
+    for is_missed in [false, true] {
+        let (mut tally, missed) =
+            (tally(Instant::now()), if is_missed { &[1, 2][..] } else { &[] });
+        tally.seal(0, "right");
+        assert!(tally.staffed(&[], 2 * SLOW_TASK).is_empty());
+        for node in [1, 2].map(NodeId) {
+            tally.lose(node);
+            if !is_missed {
+                tally.roll.note_unreachable(node, tally.now);
+            }
+        }
+        assert_eq!(tally.staffed(missed, 2 * SLOW_TASK), [3, 4]);
+        for id in [3, 4] {
+            assert!(!tally.is_agreed());
+            tally.seal(id, "right");
+        }
+        assert_eq!(tally.holders_at_end(), Some(vec![0, 3, 4]));
+    }
 }
 
 #[test]
@@ -140,9 +144,9 @@ fn two_replicas_that_differ_are_a_tie_once_no_other_node_can_vote() {
     let mut tally = tally(Instant::now());
     tally.seal(0, "one");
     tally.seal(1, "another");
-    tally.lose_source(2);
+    tally.lose(NodeId(2));
     assert_eq!(tally.holders_at_end(), None);
-    tally.staffed(&[3, 4], Duration::ZERO);
+    tally.staffed(&[2, 3, 4], Duration::ZERO);
     assert!(matches!(tally.finished(), Err(Halt::Tied(_))));
 }
 
@@ -165,33 +169,6 @@ fn a_failed_task_excuses_no_vote_even_if_the_catalog_misses_its_node() {
 }
 
 #[test]
-fn a_lost_source_excuses_a_vote_once_no_other_node_can_give_it() {
-    let mut tally = tally(Instant::now());
-    tally.staffed(&[3, 4], Duration::ZERO);
-    tally.seal(0, "unconfirmed");
-    tally.hear(2, TaskState::Failed { error: error!(Full, "full"), unfinished: Vec::new() });
-    for id in [1, 2] {
-        assert!(!tally.is_agreed());
-        tally.lose_source(id);
-    }
-    assert!(tally.is_agreed());
-}
-
-#[test]
-fn no_coordinator_takes_its_own_word_that_two_replicas_are_down() {
-    let mut tally = tally(Instant::now());
-    tally.seal(0, "unconfirmed");
-    [1, 2].into_iter().for_each(|id| tally.lose(NodeId(id)));
-    assert_eq!(tally.staffed(&[], 2 * SLOW_TASK), [3, 4]);
-    for id in [1, 2] {
-        assert!(!tally.is_agreed());
-        tally.roll.note_unreachable(NodeId(id), tally.now);
-        tally.staffed(&[], 2 * SLOW_TASK);
-    }
-    assert!(tally.is_agreed() && tally.has_short_vote());
-}
-
-#[test]
 fn a_copy_that_an_earlier_coordinator_asked_for_is_no_vote() {
     let mut tally = tally(Instant::now());
     (0..2).for_each(|id| tally.seal(id, "right"));
@@ -206,9 +183,9 @@ fn a_copy_that_an_earlier_coordinator_asked_for_is_no_vote() {
 fn a_vote_stands_without_its_receipt() {
     let mut tally = tally(Instant::now());
     (0..2).for_each(|id| tally.seal(id, "right"));
-    let votes = [(0, Vote::fresh(sealed("right").outline()))].into();
+    let votes = [(0, sealed("right").outline())].into();
     tally.hear_in(Report { votes, ..Report::default() }, 2, failed());
-    assert!(tally.is_agreed() && !tally.has_short_vote() && tally.holders_at_end().is_none());
+    assert!(tally.is_agreed() && tally.holders_at_end().is_none());
     assert_eq!(tally.staffed(&[], Duration::ZERO), [2]);
     assert!(tally.tasks(NodeId(2))[&0].1.is_copy());
 }
@@ -364,7 +341,7 @@ fn a_loser_is_stopped_only_after_the_third_receipt_and_may_be_asked_again() {
     tally.seal(3, "right");
     assert!(tally.staffed(&[4], late) == [2] && order(&tally) == ShardTask::Stop);
     tally.hear(2, TaskState::Stopped);
-    assert!(tally.holders_at_end() == Some(vec![0, 1, 3]) && !tally.has_short_vote());
+    assert!(tally.holders_at_end() == Some(vec![0, 1, 3]));
 
     tally.lose(NodeId(3));
     assert!(tally.staffed(&[3, 4], late) == [2] && order(&tally).is_copy());

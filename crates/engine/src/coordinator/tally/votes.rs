@@ -7,9 +7,9 @@ use std::collections::BTreeSet;
 
 use halocline_core::NodeId;
 
-use super::{Halt, Shard, Tally, Task};
+use super::{Halt, Shard, Tally};
 use crate::{
-    crosscheck::vote::{Decision, QUORUM},
+    crosscheck::vote::Decision,
     wire::{Outline, ShardTask},
 };
 
@@ -43,22 +43,9 @@ impl Tally<'_> {
         Err(Halt::Tied(format!("nodes {} made different bricks", voters.join(" and "))))
     }
 
-    /// Whether some shard was decided by a [short vote](halocline_catalog::Dispute::short_vote).
-    pub fn has_short_vote(&self) -> bool {
-        self.has_short_vote
-    }
-
     /// Decides a shard, if that is possible yet.
     pub(super) fn count_votes(&mut self, index: u32) {
-        let shard = &self.shards[&index];
-        let decision = self.decide(shard);
-        let is_short = matches!(decision, Decision::Agreed(it) if shard.ballot.is_short(it));
-        self.has_short_vote |= is_short && self.copies > 1 && shard.plan.task.gives_vote();
-        self.shard(index).decision = decision;
-    }
-
-    pub(super) fn votes_wanted(&self, shard: &Shard) -> usize {
-        shard.ballot.votes_wanted(self.lost(shard))
+        self.shard(index).decision = self.decide(&self.shards[&index]);
     }
 
     fn decide(&self, shard: &Shard) -> Decision<Outline> {
@@ -66,40 +53,21 @@ impl Tally<'_> {
         if let ShardTask::Gather(manifest) = &shard.plan.task {
             return Decision::Agreed(Outline { manifest: manifest.hash(), balance: 0 });
         }
-        let (Shard { ballot, decision, tasks, .. }, lost) = (shard, self.lost(shard));
-        // The return of a node that counted as lost undoes no decision, unless it then dissents.
-        if matches!(*decision, Decision::Agreed(it) if ballot.dissenters(it).is_empty()) {
-            return *decision;
-        }
-        if let Some(outline) = ballot.winner(lost) {
+        let Shard { ballot, tasks, .. } = shard;
+        if let Some(outline) = ballot.winner() {
             return Decision::Agreed(outline);
         }
-        let owing = || shard.non_voters().filter(|(node, _)| !self.roll.verdict(*node).is_lost());
+        let is_owed = || shard.non_voters().any(|node| !self.roll.verdict(node).is_lost());
         let has_untried_node = || self.takers(shard).any(|peer| !tasks.contains_key(&peer.id));
-        let wants_more = ballot.votes_wanted(lost) > 0;
-        if wants_more && (owing().any(|(_, task)| !task.has_failed()) || has_untried_node()) {
-            return Decision::Pending;
-        }
-        // A node may lack the source only because it is new to the shard, so that is the last excuse.
-        let (lacking, failing): (Vec<_>, Vec<_>) = owing().partition(|(_, task)| task.lacks_source);
-        match ballot.close(lost + lacking.len(), self.members.len()) {
-            Decision::Tied if wants_more && !failing.is_empty() => Decision::Pending,
-            decision => decision,
-        }
-    }
-
-    /// How many votes a shard is excused. A disk that is full or takes no writes is no loss, and nor
-    /// is a failed task. A cluster that keeps one copy computes nothing twice.
-    fn lost(&self, shard: &Shard) -> usize {
-        let lost = shard.non_voters().filter(|(node, _)| self.roll.verdict(*node).is_lost());
-        if self.copies == 1 { QUORUM - 1 } else { lost.count() }
+        let may_get_more = || ballot.votes_wanted() > 0 && (is_owed() || has_untried_node());
+        if ballot.is_split() && !may_get_more() { Decision::Tied } else { Decision::Pending }
     }
 }
 
 impl Shard {
     /// The nodes that were asked for a vote, and have given none.
-    fn non_voters(&self) -> impl Iterator<Item = (NodeId, &Task)> {
-        let tasks = self.tasks.iter().map(|(&node, task)| (node, task));
-        tasks.filter(|(node, task)| task.order.gives_vote() && !self.ballot.has_voted(*node))
+    fn non_voters(&self) -> impl Iterator<Item = NodeId> {
+        let asked = self.tasks.iter().filter(|(_, task)| task.order.gives_vote());
+        asked.map(|(&node, _)| node).filter(|&node| !self.ballot.has_voted(node))
     }
 }

@@ -7,17 +7,11 @@ mod routes;
 mod sources;
 mod stripes;
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::SeqCst},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use halocline_core::{BrickId, Choice, Counter, Digest, Peer, Placement, Result, ensure};
+use halocline_core::{BrickId, Choice, Counter, Peer, Placement, Result, ensure};
 use halocline_platform::{Account, Priority, Stopwatch};
 use tokio_util::sync::CancellationToken;
 
@@ -34,7 +28,7 @@ use crate::{
     local::LocalNode,
     replicator::Restorer,
     sharing::{Scheduler, Voters},
-    wire::{RunId, Setup, Spec, Subject, Vote, stage_bytes},
+    wire::{RunId, Setup, Spec, Subject, stage_bytes},
 };
 
 pub struct Context {
@@ -53,8 +47,6 @@ pub struct Context {
     /// Its [`Spec`], as it was sent.
     sent_spec: Bytes,
     trust_checks_within: Duration,
-    /// Whether it has taken up a stored checkpoint, or a stored total that no witness has checked.
-    has_resumed: AtomicBool,
     /// The bytes that it goes through on the average node, and the bricks that it makes there.
     bytes: u64,
     bricks: u64,
@@ -92,7 +84,6 @@ impl Context {
             routes: Routes::new(local.clone(), plan.layout().clone(), placement),
             scheduler: Scheduler::new(&local, id.stage),
             restorer: Restorer::new(&local, account, spec.reuse),
-            has_resumed: false.into(),
             sent_spec,
             bytes,
             bricks,
@@ -115,15 +106,6 @@ impl Context {
         }
         let bricks_left = self.bricks.saturating_sub(self.progress.report().bricks_done);
         self.bytes / self.bricks.max(1) * bricks_left
-    }
-
-    /// Notes that the run's votes [rest on kept work](Vote::rests_on_kept_work) from now on.
-    pub fn note_resumed(&self) {
-        self.has_resumed.store(true, SeqCst);
-    }
-
-    pub fn has_resumed(&self) -> bool {
-        self.has_resumed.load(SeqCst)
     }
 
     /// The replicas to ask for a brick's total in a scan. A holder comes first, since it reads the brick anyway.
@@ -183,9 +165,5 @@ impl Author for Context {
 
     fn standstill(&self) -> BoxFuture<'_, ()> {
         Box::pin(self.progress.standstill())
-    }
-
-    fn vote(&self, value: Digest) -> Vote<Digest> {
-        Vote { value, rests_on_kept_work: self.has_resumed() }
     }
 }

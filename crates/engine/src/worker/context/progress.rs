@@ -17,7 +17,7 @@ use tokio::{
 use crate::{
     chart::{Phase, Shown},
     timeouts,
-    wire::{Load, Outline, Report, ShardTask, TaskNumber, TaskState, Usage, Vote},
+    wire::{Load, Outline, Report, ShardTask, TaskNumber, TaskState, Usage},
     worker::plan::StagePlan,
 };
 
@@ -163,17 +163,9 @@ impl RunProgress {
     }
 
     /// See [`Report::votes`]. It is reported with the end of the shard's task.
-    pub fn note_vote(&self, shard: u32, vote: Vote<Outline>) {
+    pub fn note_vote(&self, shard: u32, vote: Outline) {
         self.news.send_if_modified(|news| {
             news.votes.insert(shard, vote);
-            false
-        });
-    }
-
-    /// See [`Report::lost_sources`]. It is reported with the end of the shard's task.
-    pub fn note_lost_source(&self, shard: u32) {
-        self.news.send_if_modified(|news| {
-            news.lost_sources.insert(shard);
             false
         });
     }
@@ -338,7 +330,7 @@ mod tests {
         progress.end_task(7, TaskState::Sealed(Sealed::default()));
         assert_eq!([starts(3), starts(4)], [0, 1], "a copy is no vote");
 
-        progress.note_vote(7, Vote::fresh(Sealed::default().outline()));
+        progress.note_vote(7, Sealed::default().outline());
         progress.end_task(7, TaskState::Sealed(Sealed::default()));
         assert_eq!(starts(5), 0);
         assert_eq!(progress.report().tasks[&7], ((1, 5), TaskState::Sealed(Sealed::default())));

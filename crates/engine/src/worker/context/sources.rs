@@ -189,22 +189,4 @@ impl Sources {
         let of_array = |&array| Some((array, manifests.get(&(array, index))?.clone()));
         self.arrays.keys().filter_map(of_array).collect()
     }
-
-    /// Whether this node should hold a shard, and knows some of it to be damaged or missing.
-    /// That excuses its vote, which a failure to borrow never does.
-    pub async fn is_lost(&self, source: &LazyManifest) -> bool {
-        let is_whole =
-            |it: &Manifest| it.0.values().all(|&it| self.local.store.has(source.shard, it));
-        source.lenders().is_none() && !self.read(source).await.is_ok_and(is_whole)
-    }
-
-    /// Whether this node's own copy of some source's shard is damaged or missing.
-    pub async fn has_lost(&self, index: u32) -> bool {
-        for (_, manifest) in self.at(index) {
-            if self.is_lost(&manifest).await {
-                return true;
-            }
-        }
-        false
-    }
 }

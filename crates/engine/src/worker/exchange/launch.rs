@@ -144,9 +144,6 @@ impl Launch<'_> {
         let first_needed = tiling.touching(&demand.cells).0[time_axis].start - slabs.start;
         start.resume =
             checkpoints::latest(&self.exchange.totals, &prefixes[..first_needed as usize]).await;
-        if start.resume.tiles > 0 {
-            self.exchange.context.note_resumed();
-        }
         if is_output {
             let end = cells.0[time_axis].end;
             let is_domain_end = plan.operator(operator).domain.0[time_axis].end == end;

@@ -72,9 +72,9 @@ use super::{
     reuse::{Reuse, StoredTotals},
 };
 use crate::{
-    crosscheck::{Author, CrossCheck, Role},
+    crosscheck::{CrossCheck, Role},
     local::Reservation,
-    wire::{GetHalo, GetPartial, HaloReply, HaloTimes, PackedPartial, Subject, Term, Vote},
+    wire::{GetHalo, GetPartial, HaloReply, HaloTimes, PackedPartial, Subject, Term},
 };
 
 /// One run's exchange.
@@ -299,16 +299,16 @@ impl Exchange {
     }
 
     /// Computes again what another node is about to give out, and votes on its hash.
-    pub async fn witness(self: &Arc<Self>, subject: Subject) -> Result<Vote<Digest>> {
+    pub async fn witness(self: &Arc<Self>, subject: Subject) -> Result<Digest> {
         match subject {
             Subject::Partial { tree, term } => {
                 let evaluating = ColumnTree::new(self, tree)?.evaluate(term, Role::Witness);
-                Ok(self.context.vote(evaluating.await?.hash))
+                Ok(evaluating.await?.hash)
             }
             Subject::Boundary { operator, brick, bands, times } => {
                 let stencil = StencilOperator::new(self, operator)?;
                 let finding = stencil.finding(brick, bands, times, Role::Witness).await?;
-                Ok(self.context.vote(finding.hash))
+                Ok(finding.hash)
             }
             Subject::Rim { read, brick, times } => {
                 ArrayRims::witness(self, RimId { read, brick, times }).await

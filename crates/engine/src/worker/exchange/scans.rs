@@ -110,7 +110,6 @@ impl<'a> ScanOperator<'a> {
         let making = async {
             if role == Role::Author {
                 if let Some(total) = totals.reuse(other_key).await {
-                    context.note_resumed();
                     return Ok(total);
                 }
                 context.resources.exchange_account().add(Counter::TotalsComputed, 1);

@@ -79,32 +79,32 @@ fn a_generated_brick_has_its_fixed_keys_in_the_first_epoch_only() {
         |epoch| StagePlan::new(stage.clone(), layout.clone(), lineage.number() as u64, epoch);
     assert_eq!(plan(0).lineage_key(BrickId(0)), 0xecd9_d9f1_ef82_fbfc);
     assert_ne!(plan(1).generated_key(BrickId(0)), plan(0).generated_key(BrickId(0)));
-    assert_eq!(plan(0).generated_key(BrickId(0)).to_string(), "4d1daf3487669dfa6e9d1b86ff1fc3d3");
+    assert_eq!(plan(0).generated_key(BrickId(0)).to_string(), "0d123619451d5eca655ee41d20cce587");
 }
 
 #[test]
 fn scans_and_stencils_have_their_fixed_keys() {
     assert_eq!(source(0).hash().to_string(), "5f671647393248c5911b65c19d7ce142");
     let along_time = [
-        "b0d268dcb9e0828f18430818aafa5e6f",
-        "9bec073c5db7a8f11b71edf2dd68acbb",
-        "57ef11c7cd4bb81d488da2ad4048c558",
+        "8beec748c3e496b4df7cbb315663277d",
+        "79eae28ee533f32b36ac9b29e5eabe65",
+        "311aa28a4f35076e18969c97e660a889",
     ];
     assert_eq!(spelled(&cumsum(&source(0), 0, Carry::default())), along_time);
 
     let along_x = [
-        "fb478f5ac6bd18bce73361ca0f871c44",
-        "3a8464d7fe71101afedc60fdd057b778",
-        "d722f3ecf0eef5d442779f6d5bbfcea7",
+        "63059ed3852c0476a044ffea6fb2369f",
+        "ce8d6c1fa4524406a4cabfc2c3215c48",
+        "221ffbeca7b13144de53003f282d11f3",
     ];
     let scan = cumsum(&source(0), 2, Carry { dependants: 1, ..Carry::default() });
     assert_eq!(spelled(&scan), along_x);
-    assert_eq!(scan.0.total_key(1).unwrap().to_string(), "22cfa1601d6466ceb2981a9276e240cc");
+    assert_eq!(scan.0.total_key(1).unwrap().to_string(), "1024ffcd04a5d9ac408627a019d2d770");
 
     let smoothed = [
-        "8a9f8aa06109ba6a9647324600c366e0",
-        "d80461d59d192b87f908c8bdc99b2661",
-        "a30b97e4406e8545a00fdd645d9fa575",
+        "97d02bb35241312299a4ad8f95815eaf",
+        "a10e5945c090e571977ce8695b9861e1",
+        "0664ba264a96c56293b7b27316934565",
     ];
     assert_eq!(spelled(&smooth(&source(0), &source(1))), smoothed);
 }

@@ -27,12 +27,12 @@ use super::{
 };
 use crate::{
     Outside,
-    crosscheck::{Author, CrossCheck},
+    crosscheck::CrossCheck,
     local::{KeyLocks, LocalNode},
     reader::Reader,
     replicator::Replicator,
     vault::Vault,
-    wire::{Loan, Sealed, Spec, Subject, Vote},
+    wire::{Loan, Spec, Subject},
 };
 
 /// The parts of the node that makers are built from. All runs share them.
@@ -134,15 +134,9 @@ impl Maker {
         if let Some(made) = self.context.progress.made(brick, is_there) {
             return Ok(made);
         }
-        let made = self.make_anew(shard, brick).await;
-        match &made {
-            Ok(made) => self.context.progress.note_made(brick, made.clone()),
-            Err(_) if self.has_lost_source(shard.index).await => {
-                self.context.progress.note_lost_source(shard.index);
-            }
-            Err(_) => {}
-        }
-        made
+        let made = self.make_anew(shard, brick).await?;
+        self.context.progress.note_made(brick, made.clone());
+        Ok(made)
     }
 
     async fn make_anew(&self, shard: ShardId, brick: BrickId) -> Result<Made> {
@@ -176,18 +170,6 @@ impl Maker {
         }
     }
 
-    /// See [`Vote::rests_on_kept_work`]. A vote has confirmed all that an import or a patch reuses.
-    pub fn rests_on_kept_work(&self, shard: &Sealed) -> bool {
-        let computes = matches!(self.kind, Kind::Formula(_) | Kind::Generate(_));
-        self.context.has_resumed() || computes && !shard.reused.is_empty()
-    }
-
-    /// Whether this node's copy of what a shard is made from is damaged or missing.
-    async fn has_lost_source(&self, index: u32) -> bool {
-        self.context.sources.has_lost(index).await
-            || matches!(&self.kind, Kind::Patch(maker) if maker.has_lost_base(index).await)
-    }
-
     pub fn exchange(&self) -> Result<&Arc<Exchange>> {
         match &self.kind {
             Kind::Formula(maker) => Ok(maker.exchange()),
@@ -202,21 +184,11 @@ impl Maker {
         }
     }
 
-    /// Computes again what another node is about to give out, and votes on its hash. None if this
-    /// node has lost the source. It is no loss if a node lacks it that is only arriving, or has left.
-    pub async fn witness(&self, subject: Subject) -> Result<Option<Vote<Digest>>> {
-        let Context { local, plan, routes, .. } = &*self.context;
-        let shard = subject.brick().map(|brick| plan.layout().shard_of(brick));
-        let shard = shard.filter(|&it| routes.replica_set(it).members().contains(local.me()));
-        let vote = match subject {
-            Subject::Imported(cells) => {
-                self.importer()?.witness(cells).await.map(|hash| self.context.vote(hash))
-            }
+    /// Computes again what another node is about to give out, and gives its hash.
+    pub async fn witness(&self, subject: Subject) -> Result<Digest> {
+        match subject {
+            Subject::Imported(cells) => self.importer()?.witness(cells).await,
             _ => self.exchange()?.witness(subject).await,
-        };
-        match (vote, shard) {
-            (Err(_), Some(shard)) if self.has_lost_source(shard).await => Ok(None),
-            (vote, _) => vote.map(Some),
         }
     }
 }

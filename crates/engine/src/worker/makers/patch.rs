@@ -189,15 +189,6 @@ impl PatchMaker {
             manifest.borrow_from(self.context.routes.replica_set(index).all().to_vec());
         }
     }
-
-    /// Whether this node's copy of the base's shard is needed, and is damaged or missing.
-    pub async fn has_lost_base(&self, index: u32) -> bool {
-        let Context { plan, sources, .. } = &*self.context;
-        match self.manifests.get(&index).filter(|_| self.base.layout == **plan.layout()) {
-            Some(manifest) => sources.is_lost(manifest).await,
-            None => false,
-        }
-    }
 }
 
 /// Makes the tiles of a brick that are not kept. Each is made from all the sources that reach it,

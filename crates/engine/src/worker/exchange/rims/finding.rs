@@ -12,7 +12,7 @@ use super::ArrayRims;
 use crate::{
     local::PRODUCER_BYTES,
     source::OpenBrick,
-    wire::{EncodedCells, Fingerprints, HaloTimes, StoredTile, Subject, Vote},
+    wire::{EncodedCells, Fingerprints, HaloTimes, StoredTile, Subject},
     worker::{
         context::StoredBrick,
         exchange::{Exchange, HaloFetch, summaries::summarise},
@@ -49,7 +49,7 @@ pub enum Want {
 /// A rim as this node found it, before any check.
 pub struct FoundRim {
     /// On the hashes of all its slices.
-    pub vote: Vote<Digest>,
+    pub vote: Digest,
     /// Those of all that the operator reads of the brick.
     pub fingerprints: Fingerprints,
     pub tiling: Tiling,
@@ -142,10 +142,7 @@ impl ArrayRims {
         self.store(number, &stored, &fresh).await;
 
         let hash = |name| fresh.get(name).map(|slice| slice.hash).or_else(|| stored.hash(name));
-        let vote = Vote {
-            value: Digest::of_value(&Vec::from_iter(names.iter().map(hash))),
-            rests_on_kept_work: !names.iter().all(|name| fresh.contains_key(name)),
-        };
+        let vote = Digest::of_value(&Vec::from_iter(names.iter().map(hash)));
         let slices = tiling.positions().cells() as usize * self.rim.0.len();
         let bytes = slices * SLICE_BYTES + encoded_bytes(&fresh);
         Ok(FoundRim { vote, fingerprints, tiling, bytes, stored, fresh })

@@ -25,10 +25,10 @@ pub use self::{
 };
 use super::{Exchange, boundary::Band};
 use crate::{
-    crosscheck::Claim,
+    crosscheck::{Claim, Role},
     local::Rims,
     timeouts,
-    wire::{EncodedCells, HaloReply, HaloTimes, StoredTile, Vote},
+    wire::{EncodedCells, HaloReply, HaloTimes, StoredTile},
 };
 
 /// The rims of one array that a run reads.
@@ -57,7 +57,7 @@ impl ArrayRims {
     }
 
     /// This node's vote on a rim that another is about to give out.
-    pub async fn witness(exchange: &Arc<Exchange>, id: RimId) -> Result<Vote<Digest>> {
+    pub async fn witness(exchange: &Arc<Exchange>, id: RimId) -> Result<Digest> {
         let rim = Rim::of(exchange.plan.layout());
         let rims = Self { exchange: exchange.clone(), read: id.read, rim };
         let want = if rims.is_keeper(id.brick) { Want::Cells } else { Want::Hashes };
@@ -112,9 +112,6 @@ impl ArrayRims {
 
     async fn agree(&self, id: RimId) -> Result<Option<Digest>> {
         let Exchange { context, crosscheck, .. } = &*self.exchange;
-        if !self.has_all_replicas(id.brick) {
-            return Ok(None);
-        }
         let survey = self.survey(id).await?;
         if !survey.has_all_cells() && !self.is_worth_cutting() {
             return Ok(None);
@@ -125,19 +122,8 @@ impl ArrayRims {
             witnesses: context.routes.replicas(id.brick),
             max_wait: timeouts::SLOW_SUMMARY,
         };
-        let own = async {
-            let vote = self.found(id, Want::Cells, Some(survey)).await?.vote;
-            Ok((Some(vote.value), vote))
-        };
-        crosscheck.check_vote(claim, own).await
-    }
-
-    /// A loss adds no weight to stored hashes. A further node would have to borrow the brick, which
-    /// costs more than a pass on the replicas that are left.
-    fn has_all_replicas(&self, brick: BrickId) -> bool {
-        let Exchange { context, plan, .. } = &*self.exchange;
-        let replicas = context.routes.replica_set(plan.layout().shard_of(brick));
-        replicas.members().iter().all(|peer| context.local.catalog.hears(peer.id))
+        let own = async { Ok(self.found(id, Want::Cells, Some(survey)).await?.vote) };
+        crosscheck.check(Role::Author, claim, own, |&vote| vote).await.map(Some)
     }
 
     fn is_worth_cutting(&self) -> bool {
@@ -168,7 +154,7 @@ impl ArrayRims {
         };
         let names: Vec<SliceName> =
             found.tiling.touching(&region).points().map(|tile| (side, tile)).collect();
-        let slices = self.read(&found, names).await.filter(|_| found.vote.value == agreed);
+        let slices = self.read(&found, names).await.filter(|_| found.vote == agreed);
         let (dtype, shared) = (plan.operator(self.read).dtype, context.clone());
         let prepare = move || {
             let compress = shared.local.settings.compress;

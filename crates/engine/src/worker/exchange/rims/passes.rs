@@ -45,7 +45,7 @@ impl<'a> RimPasses<'a> {
                 let (rims, cells) =
                     (ArrayRims::of(exchange, operator)?, plan.cells_made(operator, brick).ok()?);
                 rims.side_with(brick, &cells.with(axis, band.0[axis].clone()))?;
-                Some(rims.is_worth_cutting() && rims.has_all_replicas(brick))
+                Some(rims.is_worth_cutting())
             }
             Action::Gather(_) | Action::Map(_) => Some(true),
             Action::Scan(scan) => Some(scan.axis != axis),
