@@ -12,6 +12,8 @@ have failed to, so the commit lists them. A slow node is not among them. The lea
 
 **Elsewhere.** A full rack of more than eight nodes used up all of a shard's substitutes. Three failures speak for a rack.
 
+**Wrong at first.** The new rule let one node take two places of a stripe, and the catalog then failed the job. `quorum::occasional::nodes_restart_in_turn` showed it.
+
 **Tests.** `a_slow_replicas_substitute_is_in_its_rack` and the two tests after it, in the tally's tests.
 
 **Cost.** A job waits for a slow node if no other in its rack can take the copy. A commit has one more stored field. It was not timed.

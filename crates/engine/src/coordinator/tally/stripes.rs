@@ -148,7 +148,9 @@ impl Tally<'_> {
                     member.ballot.vote_of(keeper) == Some(sealed.outline())
                         && member.folded_by(keeper).is_some_and(|it| it.imprint == sealed.imprint)
                 };
-                self.stripe_custody.adds(node, &taken) && keepers.iter().all(covers)
+                !taken.contains(&node)
+                    && self.stripe_custody.adds(node, &taken)
+                    && keepers.iter().all(covers)
             });
             let planned = member.plan.voters.first().map(|holder| holder.id);
             let (node, sealed) = fitting.min_by_key(|&(node, _)| Some(node) != planned)?;
