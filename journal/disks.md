@@ -10,7 +10,7 @@ None of the options that lost here was built.
 | Question | Chosen | Not chosen |
 |---|---|---|
 | What lives on one disk? | A shard. It is already the unit of receipts and repair, so a failed disk's shards only seem deleted | A brick. That would even the disks out better, but any failure would damage every shard of the node |
-| Where is the catalog's folder? | On every disk. An epoch says which copies are current | On the first, whose failure would then cost the node its identity and its vote |
+| Where is the catalog's folder? | On every disk. A start [compares the copies](bugs/catalog-chosen-by-a-counter.md) | On the first, whose failure would then cost the node its identity and its vote |
 | Where does a later version go? | Beside the shard whose files it links. Otherwise the files are copied | Anywhere, which would copy all that an append links |
 | A disk that hangs? | The node counts as silent, as with one disk | Leaving it out, which needs a time limit on every call to the catalog's copies |
 

@@ -1,6 +1,8 @@
 """Nodes that are given several folders."""
 
 import json
+import shutil
+import subprocess
 from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
@@ -91,3 +93,98 @@ def test_folders_that_are_not_one_nodes_are_refused_and_left_alone(servers: Serv
             complaint in servers.tool.run(*servers.command(0, *folders.split()), check=False).stderr
         )
     assert sorted(servers.root.rglob("*")) == before
+
+
+def flip(path: Path, offset: int) -> None:
+    data = bytearray(path.read_bytes())
+    data[offset] ^= 1
+    path.write_bytes(data)
+
+
+def refusal(servers: Servers, *folders: str) -> str:
+    """What node 0 says as it refuses to start. It must leave the catalog's files alone."""
+    servers.stop(0)
+    before = {path: path.read_bytes() for path in servers.root.glob("*/catalog/*")}
+    words = [servers.binary, *servers.command(0, *folders)]
+    said = subprocess.run(words, capture_output=True, text=True, timeout=60, check=False).stderr
+    assert {path: path.read_bytes() for path in servers.root.glob("*/catalog/*")} == before
+    return said
+
+
+def add_user(servers: Servers, letters: str, user: str) -> None:
+    servers.start(0, letters)
+    servers.healthy()
+    servers.run("token", "create", user)
+    servers.stop(0)
+
+
+@pytest.mark.parametrize("letters", ["ab", "ba", "abc"])
+def test_the_newest_catalog_wins_over_older_images_from_the_same_start(
+    servers: Servers, letters: str
+) -> None:
+    servers.start(0, letters)
+    servers.healthy()
+    older = (servers.root / "0a/catalog/log").read_bytes()
+    servers.run("token", "create", "ana")
+    servers.stop(0)
+    for letter in letters.replace("b", ""):
+        (servers.root / f"0{letter}/catalog/log").write_bytes(older)
+    servers.start(0, letters)
+    servers.healthy()
+    assert "ana" in servers.run("token", "ls")
+
+
+def test_each_of_the_catalogs_files_is_taken_from_a_disk_on_which_it_is_sound(
+    servers: Servers,
+) -> None:
+    add_user(servers, "ab", "ana")
+    flip(servers.root / "0a/catalog/identity", -3)
+    flip(servers.root / "0b/catalog/log", 100)
+    servers.start(0, "ab")
+    servers.healthy()
+    assert "ana" in servers.run("token", "ls")
+
+
+def test_a_lone_node_refuses_disks_that_were_each_used_without_the_other(servers: Servers) -> None:
+    for letters, user in [("ab", "ana"), ("a", "ben"), ("b", "cleo")]:
+        add_user(servers, letters, user)
+    assert "each been used without the other" in refusal(servers, "0a", "0b")
+    (servers.root / "0a/catalog").rename(servers.root / "given-up")
+    servers.start(0, "ab")
+    servers.healthy()
+    assert "cleo" in servers.run("token", "ls")
+
+
+def test_a_restored_folder_is_refused_beside_a_disk_that_was_added_since(servers: Servers) -> None:
+    add_user(servers, "ab", "ana")
+    for name in ("0a", "0b"):
+        shutil.copytree(servers.root / name, servers.root / "archive" / name)
+    add_user(servers, "abc", "ben")
+    for name in ("0a", "0b"):
+        shutil.rmtree(servers.root / name)
+        (servers.root / "archive" / name).rename(servers.root / name)
+        (servers.root / name / "restored").touch()
+    assert "0c is not, and has a later catalog" in refusal(servers, "0a", "0b", "0c")
+
+
+def test_a_node_does_not_begin_afresh_beside_a_catalog_that_it_cannot_list(
+    servers: Servers,
+) -> None:
+    add_user(servers, "a", "ana")
+    catalog = servers.root / "0a/catalog"
+    catalog.rename(servers.root / "hidden")
+    catalog.touch()
+    assert "No other folder has this node's identity" in refusal(servers, "0a", "0b")
+    catalog.unlink()
+    (servers.root / "hidden").rename(catalog)
+    servers.start(0, "ab")
+    servers.healthy()
+    assert "ana" in servers.run("token", "ls")
+
+
+def test_a_node_writes_nothing_beneath_its_mount_points(servers: Servers) -> None:
+    mounts = [servers.root / name for name in ("mnt-a", "mnt-b")]
+    for mount in mounts:
+        mount.mkdir()
+    assert "mount this node's disks" in refusal(servers, "mnt-a/data", "mnt-b/data")
+    assert not any(list(mount.iterdir()) for mount in mounts)

@@ -26,7 +26,7 @@ pub(crate) fn path(name: &str) -> String {
     format!("{FOLDER}/{name}")
 }
 
-fn damaged(name: &str) -> halocline_core::Error {
+pub(crate) fn damaged(name: &str) -> halocline_core::Error {
     let advice = match name {
         "identity" => "once `halocline status` is healthy without this node, empty its folder",
         _ => "keep this node's folder, since the file is fetched again once there is a leader",
@@ -54,7 +54,7 @@ pub(crate) fn read(disk: &dyn Disk, name: &str) -> Result<Option<Vec<u8>>> {
     strip_header(name, bytes).map(Some)
 }
 
-fn strip_header(name: &str, mut bytes: Vec<u8>) -> Result<Vec<u8>> {
+pub(crate) fn strip_header(name: &str, mut bytes: Vec<u8>) -> Result<Vec<u8>> {
     let format = bytes.strip_prefix(MAGIC).and_then(<[u8]>::first_chunk);
     let format = u32::from_le_bytes(*format.ok_or_else(|| damaged(name))?);
     ensure!(
@@ -131,7 +131,12 @@ pub(crate) fn load_bytes(disk: &dyn Disk, name: &str) -> Result<Option<Bytes>> {
 
 /// The record in a whole file that [`save`] wrote.
 pub(crate) fn parse<T: DeserializeOwned>(name: &str, file: Vec<u8>) -> Result<T> {
-    decode(&strip_hash(name, &strip_header(name, file)?.into())?)
+    decode(&checked_body(name, &file)?)
+}
+
+/// What follows the header and the hash of a whole file.
+pub(crate) fn checked_body(name: &str, file: &[u8]) -> Result<Bytes> {
+    strip_hash(name, &strip_header(name, file.to_vec())?.into())
 }
 
 fn strip_hash(name: &str, bytes: &Bytes) -> Result<Bytes> {

@@ -18,6 +18,7 @@
 //! | `view` | The reads that a node makes, with all its caches |
 //! | `relay` | Passing other nodes' calls to the leader, in a large cluster |
 //! | `consensus` | A voter's log and snapshots, and catching up after a restart |
+//! | `copies` | Choosing among the copies that a node's disks have of its files |
 //! | `leader` | Answering requests, and looking after nodes, jobs, data and voters |
 //! | `node` | Joining a cluster, heartbeats, moves, and recovering from the loss of most voters |
 //! | `catalog` | The handle that the rest of the node uses |
@@ -26,6 +27,7 @@ mod catalog;
 mod codec;
 mod config;
 mod consensus;
+mod copies;
 mod files;
 mod format;
 mod leader;
@@ -44,6 +46,7 @@ mod wire;
 
 pub use catalog::Catalog;
 pub use config::{Config, Notice, Permit, RELAYS};
+pub use copies::ARBITER;
 pub use format::{FORMAT, FormatMark};
 pub use link::is_sealed;
 pub use model::*;

@@ -25,7 +25,10 @@ use std::{sync::Arc, time::Duration};
 
 pub use account::Account;
 pub use disk::{Access, DIRECT_ALIGN, Disk, DiskState, File, Space, Stat};
-pub use disks::{CATALOG_FOLDER, DRAFT_PREFIX, SHARDS_FOLDER};
+pub use disks::{
+    CATALOG_FOLDER, DRAFT_PREFIX, SHARDS_FOLDER,
+    copies::{Arbiter, CatalogCopy, Choice, SET_ASIDE_PREFIX},
+};
 use halocline_core::{JobId, Result};
 pub use inflow::{Inflow, InflowMeter};
 pub use meter::{DiskLoad, DiskMeter};

@@ -4,14 +4,18 @@ use std::{collections::BTreeSet, io::ErrorKind, path::Path};
 
 use halocline_core::Result;
 use halocline_platform::{
-    Access, DIRECT_ALIGN, Disk, Platform, Priority, real,
+    Access, Arbiter, DIRECT_ALIGN, Disk, Platform, Priority, real,
     sim::{DiskFaults, Drive, Machine, Net},
 };
 
 fn real_platform(dir: &Path) -> Result<Platform> {
-    real::platform(&[dir.into()], 1, Machine::new(&Net::new(0), "a:1").boot().network, |_| {
-        Ok(Ok(()))
-    })
+    real::platform(
+        &[dir.into()],
+        1,
+        Machine::new(&Net::new(0), "a:1").boot().network,
+        Arbiter::NONE,
+        |_| Ok(Ok(())),
+    )
 }
 
 fn put(disk: &dyn Disk, path: &str, bytes: &[u8]) {

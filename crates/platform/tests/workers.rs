@@ -15,6 +15,7 @@ fn workers(cores: usize) -> Arc<dyn Workers> {
         &[tempfile::tempdir().unwrap().path().into()],
         cores,
         network,
+        halocline_platform::Arbiter::NONE,
         |_| Ok(Ok(())),
     )
     .unwrap()

@@ -115,8 +115,8 @@ pub async fn audit(client: &Client<'_>) {
         for machine in &client.cluster.machines {
             let files = machine.files();
             let stays = |path: &str| {
-                let is_marker =
-                    ["disks", ".disks", "probe"].contains(&path) || path.starts_with("epoch-");
+                let is_marker = ["disks", ".disks", "probe"].contains(&path)
+                    || path.starts_with(halocline_platform::SET_ASIDE_PREFIX);
                 path.starts_with("catalog/") || (is_marker && machine.drives().len() > 1)
             };
             let left = files.iter().find(|(path, _)| !stays(path));

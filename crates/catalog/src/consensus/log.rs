@@ -38,7 +38,7 @@ const BATCH_BYTES: usize = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "nearly every record is an entry")]
-enum Record {
+pub(super) enum Record {
     Vote(Vote),
     Entry(Entry),
     TruncateAfter(Option<Position>),
@@ -46,15 +46,15 @@ enum Record {
 }
 
 #[derive(Default)]
-struct Contents {
-    vote: Option<Vote>,
-    purged: Option<Position>,
+pub(super) struct Contents {
+    pub vote: Option<Vote>,
+    pub purged: Option<Position>,
     /// Each entry, with its size when encoded.
-    entries: BTreeMap<u64, (Entry, usize)>,
+    pub entries: BTreeMap<u64, (Entry, usize)>,
 }
 
 impl Contents {
-    fn apply(&mut self, record: Record, size: usize) {
+    pub fn apply(&mut self, record: Record, size: usize) {
         match record {
             Record::Vote(vote) => self.vote = Some(vote),
             Record::Entry(entry) => drop(self.entries.insert(entry.log_id.index, (entry, size))),

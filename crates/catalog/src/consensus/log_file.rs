@@ -17,7 +17,7 @@ use halocline_platform::{Disk, File};
 
 use crate::files;
 
-pub(super) const NAME: &str = "log";
+pub(crate) const NAME: &str = "log";
 
 /// The room kept written with zeros past the last record: some ten thousand removals or votes.
 const RESERVE_BYTES: u64 = 2 << 20;
@@ -135,7 +135,7 @@ fn whole_file(format: u32, records: &[Bytes]) -> (Vec<u8>, Digest) {
 
 /// The records up to the first bad frame. If that frame is damaged and not merely torn, the result
 /// is an older log, which a restart is designed to cope with.
-fn unframe(mut bytes: &[u8]) -> Vec<Bytes> {
+pub(super) fn unframe(mut bytes: &[u8]) -> Vec<Bytes> {
     let mut previous = Digest::default();
     let next = || {
         let (length, rest) = bytes.split_first_chunk()?;

@@ -11,6 +11,7 @@ mod log;
 mod log_file;
 mod machine;
 mod network;
+mod outline;
 mod rebuild;
 mod restart;
 mod seat;
@@ -21,6 +22,9 @@ mod tests;
 mod vigil;
 mod voter;
 
+pub(crate) use log_file::NAME as LOG;
 pub(crate) use machine::Metadata;
+pub(crate) use outline::Outline;
 pub(crate) use seat::Seat;
+pub(crate) use snapshot_file::{NAME as SNAPSHOT, snapshot_meta};
 pub(crate) use voter::Voter;

@@ -15,7 +15,7 @@ use crate::{
     raft::Meta,
 };
 
-pub(super) const NAME: &str = "snapshot";
+pub(crate) const NAME: &str = "snapshot";
 
 /// Releases before 0.3.0 wrote one map, of `meta` and then `state`.
 const OLD_META_KEY: &[u8] = b"\x82\xa4meta";
@@ -24,6 +24,12 @@ const OLD_STATE_KEY: &[u8] = b"\xa5state";
 pub(super) struct Saved {
     pub meta: Meta,
     pub state: Bytes,
+}
+
+/// The position and the voters in a whole file.
+pub(crate) fn snapshot_meta(file: &[u8]) -> Result<Meta> {
+    let body = files::checked_body(NAME, file)?;
+    decode(body.strip_prefix(OLD_META_KEY).unwrap_or(&body))
 }
 
 impl Saved {

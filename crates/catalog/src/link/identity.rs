@@ -14,12 +14,12 @@ use crate::{
     raft::Position,
 };
 
-const IDENTITY: &str = "identity";
-const MEMORY: &str = "memory";
+pub(crate) const IDENTITY: &str = "identity";
+pub(crate) const MEMORY: &str = "memory";
 
 /// What a node cannot learn again. It does not start if this is damaged.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(super) struct Identity {
+pub(crate) struct Identity {
     pub node: NodeId,
     pub cluster: Option<Cluster>,
     #[serde(default)]

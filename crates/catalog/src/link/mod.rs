@@ -18,9 +18,8 @@ use std::{
 use bytes::Bytes;
 use halocline_core::{Error, NodeId, Peer, Result, error};
 use halocline_platform::{Channel, Platform};
-use identity::Identity;
-pub(crate) use identity::Memory;
 pub use identity::is_sealed;
+pub(crate) use identity::{IDENTITY, Identity, MEMORY, Memory};
 pub(crate) use moves::sealed_for_a_move;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;

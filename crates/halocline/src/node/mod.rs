@@ -21,7 +21,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 pub(crate) use format::version;
 use futures::future::join;
-use halocline_catalog::Catalog;
+use halocline_catalog::{ARBITER, Catalog};
 use halocline_core::{Digest, ErrorKind, check_name, limits};
 use halocline_engine::{Engine, Rims, Sharing, Striping};
 use halocline_outside::{Gateway, Locations};
@@ -119,8 +119,13 @@ async fn serve(options: &Options, threads: usize, started: &OnceCell<Catalog>) -
         }
         Err(refusal) => Err(refusal),
     };
-    let platform =
-        halocline_platform::real::platform(&options.dir, threads, transport.clone(), prepare)?;
+    let platform = halocline_platform::real::platform(
+        &options.dir,
+        threads,
+        transport.clone(),
+        ARBITER,
+        prepare,
+    )?;
     let folders = Arc::new(folders.level()?);
     catalog.format_mark = folders.clone();
     let socket = listen(&options.listen).await.with_context(|| {

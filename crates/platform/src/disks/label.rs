@@ -7,8 +7,8 @@ use std::{io, path::Path};
 use halocline_core::{Digest, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::{CATALOG_FOLDER, Given, if_found, read_file};
-use crate::{Access, Disk, Host};
+use super::{CATALOG_FOLDER, Given, if_found, put_file, read_file};
+use crate::{Disk, Host};
 
 const FILE: &str = "disks";
 const DRAFT: &str = ".disks";
@@ -70,11 +70,7 @@ pub(super) fn look_for(disk: &dyn Disk) -> io::Result<()> {
 }
 
 fn write(disk: &dyn Disk, label: &Label) -> io::Result<()> {
-    let (file, text) = (disk.open(DRAFT, Access::Write)?, encode(label)?);
-    file.resize(0)?;
-    file.write_at(text.as_bytes(), 0)?;
-    file.sync()?;
-    disk.rename(DRAFT, FILE)?;
+    put_file(disk, DRAFT, FILE, encode(label)?.as_bytes())?;
     disk.sync_dir("")
 }
 
@@ -111,15 +107,21 @@ impl Survey {
             let found = it.disk.as_ref().map_or(Ok(Found::Nothing), |disk| Found::on(&**disk));
             found.inspect_err(|cause| it.disk = Err(cause.to_string())).unwrap_or(Found::Nothing)
         };
-        let survey = Self(given.iter_mut().map(look).collect());
-        survey.check_one_owner(given)?;
-        survey.check_most_are_given(given)?;
-        for (it, found) in given.iter_mut().zip(&survey.0) {
-            if let Some(mount) = survey.lost_mount(it).filter(|_| *found == Found::Nothing) {
+        let mut survey = Self(given.iter_mut().map(look).collect());
+        for (place, it) in given.iter_mut().enumerate() {
+            if let Some(mount) = survey.lost_mount(it, &survey.0[place]) {
                 (it.disk, it.mount) = (Err(format!("nothing is mounted at {mount}")), mount.into());
+                survey.0[place] = Found::Nothing;
             }
         }
+        survey.check_one_owner(given)?;
+        survey.check_most_are_given(given)?;
         Ok(survey)
+    }
+
+    /// Whether no folder is known to be a node's.
+    pub fn is_blank(&self) -> bool {
+        self.0.iter().all(|found| *found == Found::Nothing)
     }
 
     fn labels(&self) -> impl Iterator<Item = &Label> {
@@ -131,9 +133,17 @@ impl Survey {
     }
 
     /// Where a folder's disk was mounted, if the folder is now on the file system beneath that.
-    fn lost_mount(&self, given: &Given) -> Option<&str> {
-        let was = &self.newest()?.members.iter().find(|it| it.name == given.name)?.mount;
-        (*was != given.mount && Path::new(was).starts_with(&given.mount)).then_some(was)
+    /// Whatever is there is not this node's, unless it has the node's label.
+    fn lost_mount(&self, given: &Given, found: &Found) -> Option<&str> {
+        let others =
+            self.labels().filter(|it| found.label().is_none_or(|own| own.owner != it.owner));
+        // Disks that were used apart may have counted the same number of starts.
+        let is_newest = |it: &&Label| {
+            self.labels().all(|other| other.owner != it.owner || other.starts <= it.starts)
+        };
+        let members = others.filter(is_newest).flat_map(|label| &label.members);
+        let mut mounts = members.filter(|it| it.name == given.name).map(|it| &*it.mount);
+        mounts.find(|was| *was != given.mount && Path::new(was).starts_with(&given.mount))
     }
 
     fn check_one_owner(&self, given: &[Given]) -> Result<()> {
@@ -170,34 +180,36 @@ impl Survey {
         );
         Ok(())
     }
-}
 
-/// Labels the folders as one node's. A new one that takes no label is not used.
-pub(super) fn renew(given: &mut [Given], host: &dyn Host) -> Result<()> {
-    let survey = Survey::of(given)?;
-    let (owner, starts) =
-        survey.newest().map_or_else(|| (host.random(), 1), |it| (it.owner, it.starts + 1));
-    let member = |(it, found): (&Given, &Found)| Member {
-        name: it.name.clone(),
-        mount: it.mount.clone(),
-        disk: it.disk.is_ok().then(|| found.label().map_or_else(|| host.random(), |it| it.disk)),
-    };
-    let members = Vec::from_iter(given.iter().zip(&survey.0).map(member));
-    let mut order = Vec::from_iter(given.iter_mut().zip(&survey.0).zip(&members));
-    // If a crash left only the others labelled, this one would seem to be another node's.
-    order.sort_by_key(|((_, found), _)| **found != Found::WholeNode);
-    for ((it, found), member) in order {
-        let (Ok(folder), Some(disk)) = (&it.disk, member.disk) else { continue };
-        let label = Label { owner, disk, starts, members: members.clone() };
-        if let Err(cause) = write(&**folder, &label) {
-            let name = &it.name;
-            ensure!(*found != Found::WholeNode, Invalid, "cannot add disks to {name}: {cause}");
-            if *found == Found::Nothing {
-                it.disk = Err(cause.to_string());
+    /// Labels the folders as one node's. A new one that takes no label is not used.
+    pub(super) fn renew(&self, given: &mut [Given], host: &dyn Host) -> Result<()> {
+        let (owner, starts) =
+            self.newest().map_or_else(|| (host.random(), 1), |it| (it.owner, it.starts + 1));
+        let member = |(it, found): (&Given, &Found)| Member {
+            name: it.name.clone(),
+            mount: it.mount.clone(),
+            disk: it
+                .disk
+                .is_ok()
+                .then(|| found.label().map_or_else(|| host.random(), |it| it.disk)),
+        };
+        let members = Vec::from_iter(given.iter().zip(&self.0).map(member));
+        let mut order = Vec::from_iter(given.iter_mut().zip(&self.0).zip(&members));
+        // If a crash left only the others labelled, this one would seem to be another node's.
+        order.sort_by_key(|((_, found), _)| **found != Found::WholeNode);
+        for ((it, found), member) in order {
+            let (Ok(folder), Some(disk)) = (&it.disk, member.disk) else { continue };
+            let label = Label { owner, disk, starts, members: members.clone() };
+            if let Err(cause) = write(&**folder, &label) {
+                let name = &it.name;
+                ensure!(*found != Found::WholeNode, Invalid, "cannot add disks to {name}: {cause}");
+                if *found == Found::Nothing {
+                    it.disk = Err(cause.to_string());
+                }
             }
         }
+        Ok(())
     }
-    Ok(())
 }
 
 #[cfg(test)]

@@ -1,8 +1,7 @@
 //! The catalog's folder, of which every disk has a copy.
 //!
 //! Each change is made to all the *current* copies. One that misses a change is no longer current,
-//! and before the change counts as made, the others move to a later *epoch*. So a start can tell which
-//! copies to trust. The epoch is the name of an empty file, which even a full disk can change.
+//! until it has caught up. Nothing records which those are, since a start goes by what they hold.
 
 use std::{
     collections::BTreeMap,
@@ -10,54 +9,52 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use halocline_core::Digest;
+use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::{
-    CATALOG_FOLDER as FOLDER, Given, Numbered, Together, copy_over, if_found, opened, read_file,
+    CATALOG_FOLDER as FOLDER, DRAFT_PREFIX, Given, Numbered, Together,
+    copies::{Arbiter, CatalogCopy, Choice},
+    if_found, put_file, read_file,
 };
 use crate::{Access, Disk, File, Stat};
-
-const EPOCH_PREFIX: &str = "epoch-";
 
 pub(super) struct Mirror {
     /// Held for the whole of each change.
     state: Mutex<State>,
     together: Together,
-    /// The disks whose copies were current when the node last stopped.
+    arbiter: Arbiter,
+    /// The disks that had the chosen files when the node started.
     were_current: Vec<usize>,
 }
 
 struct State {
     /// It is never empty.
     current: BTreeMap<usize, Arc<dyn Disk>>,
-    epoch: u64,
-    /// Whether a copy that is not current may still have the latest epoch on its disk.
-    owes_epoch: bool,
     open: Vec<Weak<Mirrored>>,
 }
 
-fn epoch_of(disk: &dyn Disk) -> io::Result<Option<u64>> {
-    let names = disk.list("")?;
-    Ok(names.iter().filter_map(|name| name.strip_prefix(EPOCH_PREFIX)?.parse().ok()).max())
-}
+/// The files that a copy is to have. None leaves one as it is.
+type Wanted = BTreeMap<String, Option<Bytes>>;
 
-fn set_epoch(disk: &dyn Disk, epoch: u64) -> io::Result<()> {
-    let name = |epoch| format!("{EPOCH_PREFIX}{epoch}");
-    match epoch_of(disk)? {
-        Some(old) => disk.rename(&name(old), &name(epoch))?,
-        None => disk.open(&name(epoch), Access::Write)?.sync()?,
+/// Durably gives a copy these files and no others.
+fn rewrite(disk: &dyn Disk, wanted: &Wanted) -> io::Result<()> {
+    disk.create_dir(FOLDER)?;
+    disk.sync_dir("")?;
+    for (name, bytes) in wanted {
+        let path = format!("{FOLDER}/{name}");
+        match bytes {
+            None => drop(disk.stat(&path)?),
+            Some(bytes) if read_file(disk, &path).is_ok_and(|found| found == bytes) => {
+                disk.open(&path, Access::Write)?.sync()?
+            }
+            Some(bytes) => put_file(disk, &format!("{FOLDER}/{DRAFT_PREFIX}copy"), &path, bytes)?,
+        }
     }
-    disk.sync_dir("")
-}
-
-/// The hash of each file in a copy.
-fn contents(disk: &dyn Disk) -> io::Result<BTreeMap<String, Option<Digest>>> {
-    let hashed = |name: String| {
-        let bytes = read_file(disk, &format!("{FOLDER}/{name}"));
-        (name, bytes.ok().map(|bytes| Digest::of(&bytes)))
-    };
-    Ok(if_found(disk.list(FOLDER))?.into_iter().flatten().map(hashed).collect())
+    for name in disk.list(FOLDER)?.iter().filter(|&name| !wanted.contains_key(name)) {
+        if_found(disk.remove_file(&format!("{FOLDER}/{name}")))?;
+    }
+    disk.sync_dir(FOLDER)
 }
 
 /// The first success, or else the last failure.
@@ -73,24 +70,27 @@ fn first_ok<T>(results: impl Iterator<Item = io::Result<T>>) -> io::Result<T> {
 }
 
 impl Mirror {
-    /// Begins with one copy of the latest epoch: that which most agree with, since one may have rotted.
-    pub fn open(given: &[Given], together: Together) -> Option<Arc<Self>> {
-        let look = |it: Numbered| Some((epoch_of(&*it.1).ok()?, contents(&*it.1).ok()?, it));
-        let copies = Vec::from_iter(opened(given).filter_map(look));
-        let age = |(epoch, files, _): &(_, BTreeMap<_, _>, _)| (!files.is_empty(), *epoch);
-        let latest = copies.iter().map(age).max()?;
-        let mut best = Vec::from_iter(copies.iter().filter(|copy| age(copy) == latest));
-        best.sort_by_key(|(_, files, _)| {
-            let agreeing = copies.iter().filter(|(_, other, _)| other == files).count();
-            std::cmp::Reverse((agreeing, files.values().flatten().count()))
-        });
-        let epoch = copies.iter().filter_map(|copy| copy.0).max().unwrap_or(0) + 1;
-        let were_current = best.iter().map(|(.., (number, _))| *number).collect();
-        let begin = |disk: &dyn Disk| disk.create_dir(FOLDER).and_then(|()| set_epoch(disk, epoch));
-        let (.., first) = best.into_iter().find(|(.., (_, disk))| begin(&**disk).is_ok())?;
-        let state =
-            State { current: [first.clone()].into(), epoch, owes_epoch: false, open: Vec::new() };
-        Some(Arc::new(Self { state: state.into(), together, were_current }))
+    /// Begins with the copy that needs least to have the chosen files.
+    pub fn open(
+        given: &[Given],
+        (disks, copies): (&[Numbered], &[CatalogCopy]),
+        choice: &Choice,
+        together: Together,
+        arbiter: Arbiter,
+    ) -> Option<Arc<Self>> {
+        let chosen =
+            |(name, &at): (&String, &usize)| (name.clone(), copies[at].files[name].clone());
+        let wanted = Wanted::from_iter(choice.files.iter().map(chosen));
+        let lacking = |copy: &CatalogCopy| {
+            wanted.iter().filter(|&(name, bytes)| copy.files.get(name) != Some(bytes)).count()
+        };
+        let mut order = Vec::from_iter(copies.iter().map(lacking).zip(disks));
+        order.retain(|(_, (number, _))| given[*number].disk.is_ok());
+        order.sort_by_key(|&(lacking, _)| lacking);
+        let were_current = order.iter().filter(|it| it.0 == 0).map(|(_, disk)| disk.0).collect();
+        let (_, first) = order.into_iter().find(|(_, it)| rewrite(&*it.1, &wanted).is_ok())?;
+        let state = State { current: [first.clone()].into(), open: Vec::new() };
+        Some(Arc::new(Self { state: state.into(), together, arbiter, were_current }))
     }
 
     pub fn was_current(&self, number: usize) -> bool {
@@ -104,20 +104,20 @@ impl Mirror {
             return Ok(());
         }
         let (&from, source) = state.current.first_key_value().expect("one copy is current");
-        let (wanted, found) = (contents(&**source)?, contents(&**disk)?);
+        let mut wanted = Wanted::new();
+        for name in source.list(FOLDER)? {
+            let path = format!("{FOLDER}/{name}");
+            let mut found = state.current.values().filter_map(|it| read_file(&**it, &path).ok());
+            // A damaged file replaces no other.
+            let bytes = match found.find(|bytes| !(self.arbiter.is_damaged)(&name, bytes)) {
+                None => Some(read_file(&**source, &path)?).filter(|_| disk.stat(&path).is_err()),
+                sound => sound,
+            };
+            wanted.insert(name, bytes);
+        }
         // A source that has been emptied must not empty the others.
         super::label::look_for(&**source)?;
-        disk.create_dir(FOLDER)?;
-        for (name, hash) in &wanted {
-            match hash.is_some() && found.get(name) == Some(hash) {
-                true => disk.open(&format!("{FOLDER}/{name}"), Access::Write)?.sync()?,
-                false => copy_over(&**source, &**disk, FOLDER, name)?,
-            }
-        }
-        for name in found.keys().filter(|&name| !wanted.contains_key(name)) {
-            if_found(disk.remove_file(&format!("{FOLDER}/{name}")))?;
-        }
-        disk.sync_dir(FOLDER)?;
+        rewrite(&**disk, &wanted)?;
 
         // An open file may have been renamed, or have lost its name.
         let paths = wanted.keys().map(|name| format!("{FOLDER}/{name}"));
@@ -131,11 +131,8 @@ impl Mirror {
                 copies.insert(*number, disk.open(path, file.access)?);
             }
         }
-        // Even a call that fails may set the epoch, and the others must then leave it behind.
-        let mut results = BTreeMap::from_iter(state.current.keys().map(|&it| (it, Ok(()))));
-        results.insert(*number, set_epoch(&**disk, state.epoch));
         state.current.insert(*number, disk.clone());
-        state.settle(results)
+        Ok(())
     }
 
     /// Stops using a disk's copy. False if there is no other.
@@ -182,23 +179,11 @@ impl Mirror {
 
 impl State {
     /// Keeps the copies on which a change has succeeded, unless it has on none.
-    fn settle(&mut self, mut results: BTreeMap<usize, io::Result<()>>) -> io::Result<()> {
-        loop {
-            if !results.values().any(Result::is_ok) {
-                return first_ok(results.into_values());
-            }
-            let before = self.current.len();
+    fn settle(&mut self, results: BTreeMap<usize, io::Result<()>>) -> io::Result<()> {
+        if results.values().any(Result::is_ok) {
             self.current.retain(|number, _| results.get(number).is_some_and(Result::is_ok));
-            self.owes_epoch |= self.current.len() < before;
-            if !self.owes_epoch {
-                return Ok(());
-            }
-            self.epoch += 1;
-            let raise =
-                |(&number, disk): (_, &Arc<dyn Disk>)| (number, set_epoch(&**disk, self.epoch));
-            results = self.current.iter().map(raise).collect();
-            self.owes_epoch = results.values().any(Result::is_err);
         }
+        first_ok(results.into_values())
     }
 }
 

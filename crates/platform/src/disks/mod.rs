@@ -3,11 +3,12 @@
 //! | Path | Where it is |
 //! |---|---|
 //! | `shards/NAME/` | All on one disk, its *home* (`homes`) |
-//! | `catalog/` | On every disk, so that the node can lose any (`mirror`) |
+//! | `catalog/` | On every disk, so that the node can lose any (`copies`, `mirror`) |
 //! | Any other file | On any one disk. Such files can be made again |
 //!
 //! A disk that fails its test is *out*: all that it has seems deleted, until it passes again (`health`).
 
+pub(crate) mod copies;
 mod health;
 mod homes;
 pub(crate) mod label;
@@ -19,7 +20,7 @@ use std::{collections::BTreeSet, io, sync::Arc};
 use halocline_core::{Result, error};
 use parking_lot::Mutex;
 
-use self::{health::Health, homes::Homes, mirror::Mirror};
+use self::{copies::Arbiter, health::Health, homes::Homes, mirror::Mirror};
 use crate::{Access, Disk, Host};
 
 /// The folder whose folders are dealt out among the disks.
@@ -61,24 +62,50 @@ pub(crate) fn join(
     mut given: Vec<Given>,
     host: &dyn Host,
     together: Together,
+    arbiter: Arbiter,
 ) -> Result<Arc<dyn Disk>> {
     if let [Given { disk: Ok(only), .. }] = &given[..]
         && matches!(label::read(&**only), Ok(None))
     {
         return Ok(only.clone());
     }
-    label::renew(&mut given, host)?;
+    let survey = label::Survey::of(&mut given)?;
+    let (disks, copies) = copies::read_all(&mut given);
+    if copies.iter().all(|copy| copy.files.is_empty()) {
+        check_all_usable(&given)?;
+    }
+    let choice = (arbiter.choose)(&copies)?;
+    survey.renew(&mut given, host)?;
+    for &place in &choice.set_aside {
+        let (number, disk) = &disks[place];
+        if let Err(cause) = copies::set_aside(&**disk, &copies[place]) {
+            given[*number].disk = Err(cause.to_string());
+        }
+    }
     for Given { name, disk, .. } in &given {
         if let Err(cause) = disk {
             tracing::warn!(dir = name, "a disk has failed: {cause}");
         }
     }
-    let mirror = Mirror::open(&given, together).ok_or_else(|| none_usable(&given))?;
+    let mirror = Mirror::open(&given, (&disks, &copies), &choice, together, arbiter);
+    let mirror = mirror.ok_or_else(|| none_usable(&given))?;
     let health = Mutex::new(given.iter().map(Health::new).collect());
     let (homes, loose_folders) = (Mutex::new(Homes::new(given.len())), Mutex::default());
     let disks = Disks { given, health, homes, loose_folders, mirror, together };
     disks.admit_all();
     if disks.in_use().is_empty() { Err(none_usable(&disks.given)) } else { Ok(Arc::new(disks)) }
+}
+
+/// A folder that cannot be read is not an empty one, so no node begins afresh beside it.
+fn check_all_usable(given: &[Given]) -> Result<()> {
+    match given.iter().find_map(|it| Some((&it.name, it.disk.as_ref().err()?))) {
+        Some((name, cause)) => Err(error!(
+            Invalid,
+            "cannot use {name} as a data folder: {cause}. No other folder has this node's \
+             identity; mend that one, or leave it out to begin as a new node"
+        )),
+        None => Ok(()),
+    }
 }
 
 pub(crate) fn none_usable(given: &[Given]) -> halocline_core::Error {
@@ -138,4 +165,16 @@ fn copy_over(from: &dyn Disk, to: &dyn Disk, folder: &str, name: &str) -> io::Re
     let (path, draft) = (format!("{folder}/{name}"), format!("{folder}/{DRAFT_PREFIX}copy"));
     let copied = from.open(&path, Access::Read)?.copy_to(&*to.open(&draft, Access::Write)?);
     copied.and_then(|()| to.rename(&draft, &path)).inspect_err(|_| drop(to.remove_file(&draft)))
+}
+
+/// Writes a file, which gets its name only once it is whole and synced.
+fn put_file(disk: &dyn Disk, draft: &str, path: &str, bytes: &[u8]) -> io::Result<()> {
+    let write = || {
+        let file = disk.open(draft, Access::Write)?;
+        file.resize(0)?;
+        file.write_at(bytes, 0)?;
+        file.sync()?;
+        disk.rename(draft, path)
+    };
+    write().inspect_err(|_| drop(disk.remove_file(draft)))
 }

@@ -44,13 +44,34 @@ pub(super) fn lock(dirs: &[PathBuf], workers: &Arc<Threads>) -> Result<Vec<Given
         let name = PathBuf::from_iter(whole.components()).display().to_string();
         given.push(Given { name, mount: mount_point(dir).display().to_string(), disk });
     }
-    Survey::of(&mut given)?;
+    if Survey::of(&mut given)?.is_blank() {
+        check_mounted(&given)?;
+    }
     for (number, it) in given.iter_mut().enumerate() {
         if it.disk.as_ref().is_err_and(|fault| fault == ABSENT) {
             it.disk = open(number)?;
         }
     }
     Ok(given)
+}
+
+/// Only a node's disks record where they are mounted. If none is, its folders are missing from
+/// different places on one file system, which no new node's are if it has one on each disk.
+fn check_mounted(given: &[Given]) -> Result<()> {
+    let absent = given.iter().filter(|it| it.disk.as_ref().is_err_and(|fault| fault == ABSENT));
+    for one in absent.clone() {
+        for other in absent.clone().filter(|other| other.mount == one.mount) {
+            let (first, second) = (&one.name, &other.name);
+            ensure!(
+                Path::new(first).parent() == Path::new(second).parent(),
+                Invalid,
+                "{first} and {second} do not exist, and would both be on the file system at {}; \
+                 mount this node's disks, or make the folders if a new node is to use them there",
+                one.mount
+            );
+        }
+    }
+    Ok(())
 }
 
 /// A path without links, as far as it exists.

@@ -23,7 +23,7 @@ use nix::sys::{
     time::TimeValLike,
 };
 
-use crate::{Host, Network, Platform, Usage, disks};
+use crate::{Arbiter, Host, Network, Platform, Usage, disks};
 
 /// The unit in which Linux counts a process's reads from disk.
 const SECTOR_BYTES: u64 = 512;
@@ -37,6 +37,7 @@ pub fn platform<E: From<Error>>(
     dirs: &[PathBuf],
     threads: usize,
     network: Arc<dyn Network>,
+    arbiter: Arbiter,
     mut prepare: impl FnMut(&Path) -> Result<io::Result<()>, E>,
 ) -> Result<Platform, E> {
     let workers = Arc::new(workers::Threads::new(threads, dirs.len()));
@@ -52,7 +53,7 @@ pub fn platform<E: From<Error>>(
     workers.keep_windows_at(&first).map_err(Error::from)?;
     let host = Arc::new(System(aborts::Aborts::watch(&first).map_err(Error::from)?));
     Ok(Platform {
-        disk: disks::join(given, &*host, folders::together)?,
+        disk: disks::join(given, &*host, folders::together, arbiter)?,
         host,
         disk_meter: workers.meter.clone(),
         network,

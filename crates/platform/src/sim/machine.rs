@@ -17,7 +17,7 @@ use super::{
     workers::SimWorkers,
 };
 use crate::{
-    Disk, DiskMeter, Handler, Platform,
+    Arbiter, Disk, DiskMeter, Handler, Platform,
     disks::{self, Given},
     named::NamedDisk,
 };
@@ -28,6 +28,7 @@ pub struct Machine {
     net: Net,
     addr: Arc<str>,
     drives: Vec<Drive>,
+    arbiter: Arbiter,
     hardware: Arc<Mutex<Hardware>>,
     first_boot: Arc<OnceLock<Instant>>,
     /// Cancelled when the current boot ends.
@@ -45,6 +46,7 @@ impl Machine {
             net: net.clone(),
             addr: addr.into(),
             drives: vec![Drive::new(rng.u64(..))],
+            arbiter: Arbiter::NONE,
             hardware: Arc::new(Mutex::new(Hardware { rng, skew_ms: 0, hook: None, flaw: None })),
             first_boot: Arc::default(),
             life: Arc::default(),
@@ -76,7 +78,8 @@ impl Machine {
     }
 
     /// Gives it this many drives in all.
-    pub fn with_drives(mut self, count: usize) -> Self {
+    pub fn with_drives(mut self, count: usize, arbiter: Arbiter) -> Self {
+        self.arbiter = arbiter;
         let more = self.drives.len() as u64..count as u64;
         self.drives.extend(more.map(|it| Drive::numbered(self.hardware.lock().rng.u64(..), it)));
         self
@@ -144,7 +147,7 @@ impl Machine {
         };
         let mut given = Vec::from_iter(self.drives.iter().enumerate().map(give));
         self.hardware.lock().rng.shuffle(&mut given);
-        disks::join(given, &**host, |calls| calls.iter().map(|call| call()).collect())
+        disks::join(given, &**host, |calls| calls.iter().map(|call| call()).collect(), self.arbiter)
     }
 
     /// Answers calls on the current runtime, until this boot ends.

@@ -136,3 +136,26 @@ fn a_full_disk_gets_nothing_new_and_still_gives_what_it_has() {
         }
     });
 }
+
+#[test]
+fn disks_that_were_used_apart_do_not_roll_the_catalog_back() {
+    let cluster = Cluster::new(Setup { disks: 2, nodes: 5, ..Setup::new(0) });
+    play(&cluster, async |client, _| {
+        for (node, machine) in cluster.machines.iter().enumerate() {
+            // The disk that ends up older has seen more starts.
+            for away in [1, 1, 0] {
+                machine.crash();
+                (0..2).for_each(|it| machine.drives()[it].set_broken(it == away));
+                cluster.boot(node);
+                status(client).await;
+            }
+        }
+        let (version, _) = committed(client, client.generate("c", 1).await).await;
+        for machine in &cluster.machines {
+            machine.power_cut();
+            machine.drive().set_broken(false);
+        }
+        (0..5).for_each(|node| cluster.boot(node));
+        assert_eq!(client.open("c").await, Some(version));
+    });
+}
