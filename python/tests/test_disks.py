@@ -188,3 +188,18 @@ def test_a_node_writes_nothing_beneath_its_mount_points(servers: Servers) -> Non
         mount.mkdir()
     assert "mount this node's disks" in refusal(servers, "mnt-a/data", "mnt-b/data")
     assert not any(list(mount.iterdir()) for mount in mounts)
+
+
+@pytest.mark.parametrize("servers", [6], indirect=True)
+def test_a_disk_that_was_taken_out_cannot_start_as_its_nodes_twin(servers: Servers) -> None:
+    for node in range(5):
+        servers.start(node, "ab")
+    servers.healthy()
+    servers.start(4, "a")
+    put(servers, "sst")
+    words = [servers.binary, *servers.command(5, "4b")]
+    twin = subprocess.run(words, capture_output=True, text=True, timeout=120, check=False)
+    assert twin.returncode != 0
+    assert servers.addresses[4] in twin.stderr.splitlines()[-1]
+    urls = {node["url"] for node in servers.healthy().status()["nodes"]}
+    assert urls == {f"https://{address}" for address in servers.addresses[:5]}

@@ -35,7 +35,7 @@ impl Spill {
     pub(crate) async fn ensure_room(platform: &Platform, bytes: u64) -> Result<()> {
         let disk = platform.disk.clone();
         let check = move || {
-            let space = disk.space()?;
+            let space = disk.space_at(SPOOL_FOLDER)?;
             ensure!(space.free > space.total / 64 + bytes, Full, "the disk is nearly full");
             Ok(())
         };

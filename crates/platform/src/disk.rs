@@ -42,6 +42,19 @@ pub struct Space {
     pub free: u64,
 }
 
+impl Space {
+    /// Whether so many bytes of cells fit. A little is kept back for the catalog, and for the
+    /// deletions that free more.
+    pub fn has_room_for(self, bytes: u64) -> bool {
+        self.free.saturating_sub(bytes) > (self.total / 64).min(1 << 30)
+    }
+
+    /// Whether less than a sixteenth is free.
+    pub fn is_short(self) -> bool {
+        self.free < self.total / 16
+    }
+}
+
 /// What the file system records about a file, under all of its names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stat {
@@ -80,7 +93,7 @@ pub trait Disk: Send + Sync + 'static {
     /// Tells its file system from the others on its machine.
     fn device(&self) -> io::Result<u64>;
 
-    /// The size of the file system that a shard's folder is on.
+    /// The size of the one file system that a folder is on, or that its new files would be on.
     fn space_at(&self, _path: &str) -> io::Result<Space> {
         self.space()
     }
@@ -96,10 +109,33 @@ pub trait Disk: Send + Sync + 'static {
     fn check(&self) -> Vec<String> {
         Vec::new()
     }
+    /// The shards' folders that are hidden by others of the same names. It does not block.
+    fn strays(&self) -> Vec<Stray> {
+        Vec::new()
+    }
+    /// Uses a stray in place of the folder that hides it, which becomes a stray. It does not block.
+    fn make_home(&self, _stray: &Stray) {}
+    /// Removes a stray, unless its home has changed.
+    fn remove_stray(&self, _stray: &Stray) -> io::Result<()> {
+        Ok(())
+    }
     /// The state of each of several disks.
     fn states(&self) -> Vec<DiskState> {
         Vec::new()
     }
+}
+
+/// A shard's folder on one disk, while the shard's home is on another.
+#[derive(Clone)]
+pub struct Stray {
+    /// The folder's name.
+    pub name: String,
+    /// Its disk, by itself.
+    pub disk: Arc<dyn Disk>,
+    /// That disk's number.
+    pub number: usize,
+    /// The number of the home's.
+    pub home: usize,
 }
 
 /// One of a node's several disks.
@@ -114,6 +150,13 @@ pub struct DiskState {
 }
 
 impl dyn Disk {
+    /// The size of each disk in use.
+    pub fn spaces(&self) -> io::Result<Vec<Space>> {
+        let in_use = self.states().into_iter().filter(|it| it.fault.is_none());
+        let spaces = Vec::from_iter(in_use.map(|it| it.space));
+        Ok(if spaces.is_empty() { vec![self.space()?] } else { spaces })
+    }
+
     /// Tests that it still takes a write to this file, syncs it, and gives it back.
     pub fn test(&self, path: &str) -> io::Result<()> {
         const CONTENTS: &[u8] = b"A node writes this file again and again, to test its disk.\n";

@@ -24,7 +24,7 @@ mod workers;
 use std::{sync::Arc, time::Duration};
 
 pub use account::Account;
-pub use disk::{Access, DIRECT_ALIGN, Disk, DiskState, File, Space, Stat};
+pub use disk::{Access, DIRECT_ALIGN, Disk, DiskState, File, Space, Stat, Stray};
 pub use disks::{
     CATALOG_FOLDER, DRAFT_PREFIX, SHARDS_FOLDER,
     copies::{Arbiter, CatalogCopy, Choice, SET_ASIDE_PREFIX},

@@ -48,6 +48,10 @@ pub const RELAY_SEEDS: Range<u64> = 500_000_000..600_000_000;
 /// The seeds in each thousand million whose nodes have three disks each.
 pub const DISK_SEEDS: Range<u64> = 700_000_000..800_000_000;
 
+/// Those whose nodes have two, so that no majority of disks hides a wrong choice among them. Their
+/// checks also excuse less.
+pub const TWO_DISK_SEEDS: Range<u64> = 660_000_000..670_000_000;
+
 /// What a cluster is made of.
 #[derive(Clone, Debug)]
 pub struct Setup {
@@ -103,7 +107,11 @@ impl Setup {
         let is_for_stripes = rng.get_seed() >= STRIPE_SEEDS;
         let sizes: &[u64] = if is_for_stripes { &[6, 7, 9, 12] } else { &[5, 6, 7, 7, 7, 9] };
         let has_relays = RELAY_SEEDS.contains(&rng.get_seed());
-        let disks = if DISK_SEEDS.contains(&(rng.get_seed() % 1_000_000_000)) { 3 } else { 1 };
+        let disks = match rng.get_seed() % 1_000_000_000 {
+            seed if DISK_SEEDS.contains(&seed) => 3,
+            seed if TWO_DISK_SEEDS.contains(&seed) => 2,
+            _ => 1,
+        };
         let mut pick = |choices: &[u64]| choices[rng.usize(..choices.len())];
         Self {
             nodes: pick(sizes) as usize + if has_relays { 4 } else { 0 },
@@ -167,7 +175,7 @@ impl Cluster {
         let net = Net::new(setup.seed);
         let machine = |node| {
             Machine::new(&net, &format!("n{node}:1"))
-                .with_drives(setup.disks)
+                .with_drives(setup.disks, halocline_catalog::ARBITER)
                 .with_work_delay(setup.work_delay)
                 .with_disk_time(setup.disk_time)
         };

@@ -53,7 +53,9 @@ impl Fault {
             struck.truncate(rng.usize(..=struck.len()).max(1));
         }
         let drives = struck.iter().map(|&(drive, _)| drive);
-        if matches!(self, Self::Erase | Self::RollBack | Self::Falter | Self::Rot | Self::Break) {
+        // With two disks, a node must keep its copies through failed writes and syncs.
+        let is_excused = self == Self::Falter && machine.drives().len() != 2;
+        if is_excused || matches!(self, Self::Erase | Self::RollBack | Self::Rot | Self::Break) {
             client.ledger.borrow_mut().harmed.insert(node);
         }
         match self {

@@ -31,7 +31,7 @@ use std::cell::Cell;
 pub use audit::{audit, repaired, settled};
 pub use client::{Client, user};
 pub use cluster::{
-    Cluster, DISK_SEEDS, RELAY_SEEDS, RIM_SEEDS, SHARING_SEEDS, STRIPE_SEEDS, Setup,
+    Cluster, DISK_SEEDS, RELAY_SEEDS, RIM_SEEDS, SHARING_SEEDS, STRIPE_SEEDS, Setup, TWO_DISK_SEEDS,
 };
 pub use copies::watch_copies;
 pub use decoder::decode_stripes;

@@ -13,7 +13,10 @@ use std::{
 use fastrand::Rng;
 use futures::future::{OptionFuture, join, join_all};
 use halocline_core::ErrorKind;
-use halocline_platform::sim::{Drive, NetFaults, Snapshot};
+use halocline_platform::{
+    Access,
+    sim::{Drive, NetFaults, Snapshot},
+};
 use tracing::info;
 
 use crate::{Client, faults::Fault, repaired};
@@ -178,7 +181,9 @@ impl Nemesis<'_> {
         if let Some(Err(refusal)) = cluster.start(node) {
             let drives = cluster.machines[node].drives();
             match (fault, refusal.kind) {
-                (Fault::Rot, ErrorKind::Corrupt) => drives.iter().for_each(Drive::erase),
+                (Fault::Rot, ErrorKind::Corrupt) if !drives.iter().any(has_sound_identity) => {
+                    drives.iter().for_each(Drive::erase)
+                }
                 // An old disk may be from before the node was last erased, and so another node's.
                 (Fault::RollBack, _) if refusal.message.contains("different nodes") => {
                     drives.iter().for_each(Drive::erase)
@@ -190,6 +195,12 @@ impl Nemesis<'_> {
             self.client.ledger.borrow_mut().fault_ends(node);
         }
     }
+}
+
+fn has_sound_identity(drive: &Drive) -> bool {
+    let file = drive.mount().open("catalog/identity", Access::Read);
+    let bytes = file.and_then(|file| file.read_range(0..file.size()?));
+    bytes.is_ok_and(|bytes| !(halocline_catalog::ARBITER.is_damaged)("identity", &bytes))
 }
 
 fn weather(rng: &mut Rng) -> NetFaults {

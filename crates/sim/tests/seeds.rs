@@ -1,8 +1,8 @@
 //! A quick set of seeds. `halocline-sim run` runs more, and `halocline-sim replay` explains one.
 
 use halocline_sim::{
-    DISK_SEEDS, SHARING_SEEDS, STRIPE_SEEDS, run, run_analyses, run_flawed, run_flawed_analyses,
-    run_flawed_statistics, run_statistics,
+    DISK_SEEDS, SHARING_SEEDS, STRIPE_SEEDS, TWO_DISK_SEEDS, run, run_analyses, run_flawed,
+    run_flawed_analyses, run_flawed_statistics, run_statistics,
 };
 
 #[test]
@@ -49,6 +49,14 @@ fn the_first_seeds_with_several_disks_keep_them() {
 fn the_first_seeds_with_several_disks_keep_them_with_shared_reading_and_parity() {
     let kinds = [SHARING_SEEDS, STRIPE_SEEDS];
     for seed in DISK_SEEDS.take(4).flat_map(|seed| kinds.map(|kind| kind + seed)) {
+        println!("seed {seed}");
+        assert!(run(seed).commits > 0);
+    }
+}
+
+#[test]
+fn the_first_seeds_with_two_disks_keep_them() {
+    for seed in TWO_DISK_SEEDS.take(10).chain(TWO_DISK_SEEDS.take(3).map(|it| STRIPE_SEEDS + it)) {
         println!("seed {seed}");
         assert!(run(seed).commits > 0);
     }

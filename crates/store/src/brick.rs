@@ -6,7 +6,7 @@ use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use halocline_core::{Counter, DType, Digest, Region, Result, ShardId, Tiling, copy_cells, ensure};
 use halocline_kernels::tile;
-use halocline_platform::{Account, Activity, File};
+use halocline_platform::{Account, Activity, File, Stat};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -195,6 +195,11 @@ impl Brick {
 
     pub(crate) fn path(&self, file: usize) -> &str {
         &self.parts[file].path
+    }
+
+    /// As it was when the file was opened.
+    pub(crate) fn stat(&self, file: usize) -> Stat {
+        self.parts[file].stat
     }
 
     pub(crate) fn extent(&self, position: &[u64]) -> &Extent {

@@ -32,15 +32,26 @@ impl Store {
         }
     }
 
+    /// Whether a shard's disk is short of space.
+    pub fn is_short_of_space(&self, shard: ShardId) -> bool {
+        self.platform.disk.space_at(&folder(shard)).is_ok_and(|space| space.is_short())
+    }
+
     /// Tests the disks, and raises the alarm for each shard that has gone or come back with one.
     pub fn check_disks(&self) {
-        let disk = &self.platform.disk;
-        let changed = BTreeSet::from_iter(disk.check().iter().filter_map(|it| parse_folder(it)));
+        let changed = self.platform.disk.check();
+        self.look_again(&changed.iter().filter_map(|it| parse_folder(it)).collect());
+    }
+
+    /// Finds the bricks of shards whose homes have changed, and raises the alarm for each.
+    pub(crate) fn look_again(&self, changed: &BTreeSet<ShardId>) {
         if !changed.is_empty() {
-            self.bricks.lock().remove_shards(&changed);
+            self.bricks.lock().remove_shards(changed);
         }
-        for shard in changed {
-            let names = disk.list(&folder(shard)).unwrap_or_default();
+        for &shard in changed {
+            // A name that was new in one folder may be old in the other.
+            self.forget_names(shard);
+            let names = self.platform.disk.list(&folder(shard)).unwrap_or_default();
             let entries = names.iter().filter_map(|name| v1::parse_file_name(name));
             entries.for_each(|entry| self.remember(shard, entry));
             self.raise_alarm(shard);

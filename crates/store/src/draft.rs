@@ -189,14 +189,7 @@ impl Draft {
     ) -> Result<Self> {
         let _creating = account.lap(Activity::Write);
         let file = store.blocking(move |store| {
-            let space = store.platform.disk.space_at(&crate::shards::folder(shard))?;
-            // A little space is kept back for the catalog, and for the deletions that free more.
-            let slack = (space.total / 64).min(1 << 30);
-            ensure!(
-                space.free > slack,
-                Full,
-                "a disk is full; free space with `halocline rm --purge`"
-            );
+            store.check_room(shard, 0)?;
             store.create_shard(shard)?;
             let path = store.draft_path(shard);
             let file = store.platform.disk.open(&path, Access::Direct)?;

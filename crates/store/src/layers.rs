@@ -10,7 +10,7 @@
 use std::io;
 
 use halocline_core::{Counter, Digest, Result, ShardId, ensure};
-use halocline_platform::Access;
+use halocline_platform::{Access, Disk};
 
 use crate::{
     Brick, Buffer, Contents, Draft, Entry, Packer, Store,
@@ -160,7 +160,7 @@ impl Store {
 
     /// Gives a file a name in a shard. A damaged copy may have that name, and loses it in one step.
     /// A file that is on another disk, or has as many names as its file system allows, is copied instead.
-    fn link_over(&self, from: &str, shard: ShardId, name: &str) -> Result<()> {
+    pub(crate) fn link_over(&self, from: &str, shard: ShardId, name: &str) -> Result<()> {
         use io::ErrorKind::{AlreadyExists, CrossesDevices, TooManyLinks};
         let disk = &self.platform.disk;
         match disk.link(from, name) {
@@ -173,20 +173,37 @@ impl Store {
             linked => return Ok(linked.map(|()| self.note_name(shard, name))?),
         }
         let draft = self.draft_path(shard);
-        let made = match disk.link(from, &draft) {
+        match disk.link(from, &draft) {
             Err(error) if matches!(error.kind(), TooManyLinks | CrossesDevices) => {
-                self.copy_file(from, &draft)
+                self.copy_over(&**disk, from, shard, name)
             }
-            linked => linked,
-        };
-        let named = made.and_then(|()| self.rename_draft(&draft, shard, name, None));
-        Ok(named.inspect_err(|_| drop(disk.remove_file(&draft)))?)
+            linked => self.name_or_remove(linked, &draft, shard, name),
+        }
     }
 
-    /// Copies a file and syncs the copy. That has the same time, and so the same condition.
-    fn copy_file(&self, from: &str, to: &str) -> io::Result<()> {
-        let disk = &self.platform.disk;
-        disk.open(from, Access::Read)?.copy_to(&*disk.open(to, Access::Write)?)
+    /// Copies a file into a shard. The copy has the same time, and so the same condition.
+    pub(crate) fn copy_over(
+        &self,
+        disk: &dyn Disk,
+        from: &str,
+        shard: ShardId,
+        name: &str,
+    ) -> Result<()> {
+        let (file, draft) = (disk.open(from, Access::Read)?, self.draft_path(shard));
+        self.check_room(shard, file.size()?)?;
+        let copied = file.copy_to(&*self.platform.disk.open(&draft, Access::Write)?);
+        self.name_or_remove(copied, &draft, shard, name)
+    }
+
+    fn name_or_remove(
+        &self,
+        made: io::Result<()>,
+        draft: &str,
+        shard: ShardId,
+        name: &str,
+    ) -> Result<()> {
+        let named = made.and_then(|()| self.rename_draft(draft, shard, name, None));
+        Ok(named.inspect_err(|_| drop(self.platform.disk.remove_file(draft)))?)
     }
 }
 

@@ -37,6 +37,7 @@ mod rims;
 mod rivals;
 mod sealing;
 mod shards;
+mod strays;
 mod stretch;
 mod survey;
 mod totals;

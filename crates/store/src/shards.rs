@@ -7,7 +7,7 @@ use std::{
     sync::{Arc, atomic::AtomicBool},
 };
 
-use halocline_core::{Digest, Error, JobId, Result, ShardId, StageId, error};
+use halocline_core::{Digest, Error, JobId, Result, ShardId, StageId, ensure, error};
 use halocline_platform::{Access, Account, Activity, Before, Platform, Priority, Share};
 pub(crate) use halocline_platform::{DRAFT_PREFIX, SHARDS_FOLDER as ROOT};
 use parking_lot::Mutex;
@@ -71,6 +71,7 @@ impl Store {
             on_damage: Box::new(on_damage),
         }));
         store.create_root()?;
+        store.choose_homes(&Account::new(Share::outside_jobs(0)));
         for shard in store.shards()? {
             for name in store.platform.disk.list(&folder(shard))? {
                 if let Some(entry) = v1::parse_file_name(&name) {
@@ -234,6 +235,13 @@ impl Store {
     /// Gives the memory of unused buffers back.
     pub fn shrink(&self) {
         self.buffers.clear();
+    }
+
+    /// Fails unless a shard's disk can take so many more bytes.
+    pub(crate) fn check_room(&self, shard: ShardId, bytes: u64) -> Result<()> {
+        let fits = self.platform.disk.space_at(&folder(shard))?.has_room_for(bytes);
+        ensure!(fits, Full, "a disk is full; free space with `halocline rm --purge`");
+        Ok(())
     }
 
     pub(crate) fn create_shard(&self, shard: ShardId) -> Result<()> {

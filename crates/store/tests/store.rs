@@ -13,10 +13,13 @@ use halocline_core::{
     Tiling,
 };
 use halocline_platform::{
-    Access, Account, Disk, File, Share, Space, Stat,
-    sim::{Machine, Net},
+    Access, Account, Arbiter, Disk, File, Share, Space, Stat,
+    sim::{DiskFaults, Drive, Machine, Net},
 };
 use halocline_store::{Buffer, Draft, Entry, Inheritance, Key, Manifest, Store, Totals};
+
+#[path = "store/several_disks.rs"]
+mod several_disks;
 
 const KEY: Digest = Digest([7; 16]);
 

@@ -93,6 +93,11 @@ impl Catalog {
         self.0.node.seat.voter().expect("it is a voter").audit().await.is_ok()
     }
 
+    /// Rises with each recovery, restore or move of the catalog, from 0.
+    pub fn generation(&self) -> u64 {
+        self.0.node.link.generation()
+    }
+
     /// Tells the catalog of every shard on this node's disk, as its
     /// [`Directives::owes_inventory`](crate::Directives::owes_inventory) asks.
     pub async fn give_inventory(&self, mut shards: BTreeSet<ShardId>) -> Result<()> {

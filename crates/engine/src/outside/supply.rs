@@ -83,7 +83,7 @@ impl Supply {
     ) -> Result<Self> {
         let intake = outside.intake(local.catalog.pieces(plan).await?).await?;
         let disk = local.platform.disk.clone();
-        let space = local.workers().io(move || disk.space()).await?;
+        let space = local.workers().io(move || disk.space_at(super::SPOOL_FOLDER)).await?;
         Ok(Self {
             lots: Lots::new(layout.clone(), stage.output.clone(), intake.grain().to_vec()),
             origin: stage.output.start(),

@@ -67,18 +67,22 @@ impl Replicator {
         holdings: &Holdings,
     ) -> Result<Sorted> {
         let (replicator, holdings) = (self.clone(), holdings.clone());
-        let sorting = self.local.store.blocking(move |_| {
+        let sorting = self.local.store.blocking(move |store| {
             let Holdings { sets, only, running, reusable, next_job, .. } = holdings;
             let listed = sets.into_iter().flat_map(|set| set.shards);
             let listed: BTreeSet<ShardId> = listed.map(|(shard, _)| shard).collect();
-            let space = replicator.local.platform.disk.space()?;
-            // Work that is kept only for reuse is the first to go when space is short.
-            let is_space_short = space.free < space.total / 16;
-            let reusable = if is_space_short { BTreeMap::new() } else { reusable };
+            let disk = &replicator.local.platform.disk;
+            // Work that is kept only for reuse is the first to go from a disk that is short of space.
+            let spaces = disk.spaces()?;
+            let is_space_short = spaces.iter().any(|it| it.is_short());
+            let reusable =
+                if spaces.iter().all(|it| it.is_short()) { BTreeMap::new() } else { reusable };
+            let is_in_the_way = |shard| is_space_short && store.is_short_of_space(shard);
             let is_told = |job: &JobId| only.as_ref().is_none_or(|only| only.contains(job));
             let is_live = |job: &JobId| *job >= next_job || running.contains(job);
             let is_reusable = |shard: &ShardId| {
                 reusable.get(&shard.stage.job).is_some_and(|&stages| shard.stage.index < stages)
+                    && !is_in_the_way(*shard)
             };
 
             let DiskListing { mut held, mut loose, totals, .. } = listing_of_disk;

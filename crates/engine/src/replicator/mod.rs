@@ -35,7 +35,7 @@ use tokio::{
 };
 pub use verify::Verification;
 
-use crate::local::LocalNode;
+use crate::local::{LocalNode, errand};
 
 /// Repair shares each node's time with the users, as one more of them.
 pub(crate) const REPAIR_USER: u64 = 0;
@@ -46,6 +46,7 @@ const LEAST_DELETION: Duration = Duration::from_millis(250);
 /// Moves, and repairs that have failed, wait this long for deletion before they go on.
 const DELETION_SLICE: Duration = Duration::from_secs(3);
 const BETWEEN_DISK_CHECKS: Duration = Duration::from_secs(1);
+const BETWEEN_FAILED_MERGES: Duration = Duration::from_secs(10);
 const IDLE_PASS: Duration = Duration::from_secs(120);
 /// Most passes hear only of what has changed. One this often checks everything.
 const THOROUGH_EVERY: Duration = Duration::from_secs(600);
@@ -79,6 +80,7 @@ struct Known {
     discards: Option<u64>,
     /// The passes in a row that could not list the disk.
     failed_listings: u32,
+    declared: inventory::Declared,
 }
 
 /// Changes whenever this node's sets need a thorough pass.
@@ -106,6 +108,7 @@ impl Replicator {
         tokio::spawn(replicator.clone().scrub());
         if replicator.local.workers().disks() > 1 {
             tokio::spawn(replicator.clone().check_disks());
+            tokio::spawn(replicator.clone().merge_strays());
         }
         replicator
     }
@@ -116,6 +119,16 @@ impl Replicator {
             let store = self.local.store.clone();
             self.local.workers().io(move || store.check_disks()).await;
             self.local.catalog.measure_disks().await;
+        }
+    }
+
+    async fn merge_strays(self) {
+        loop {
+            sleep(BETWEEN_DISK_CHECKS).await;
+            if let Err(error) = self.local.store.merge_strays(&errand(REPAIR_USER)).await {
+                tracing::warn!("a shard stays on two disks for now: {error}");
+                sleep(BETWEEN_FAILED_MERGES).await;
+            }
         }
     }
 
@@ -195,8 +208,10 @@ impl Replicator {
             return Ok(Left::Nothing);
         }
         let holdings = self.local.catalog.holdings(Inquiry { jobs, since }).await?;
-        let Sorted { held, garbage, is_space_short } =
+        let Sorted { held, mut garbage, is_space_short } =
             self.find_garbage(listing_of_disk, &holdings).await?;
+        let has_declared =
+            self.declare(&mut known.declared, &holdings, &held, &mut garbage).await?;
         // A shard that is half deleted may be moved back here.
         state.whole.retain(|shard| !garbage.contains(shard));
         self.raise_again_if_committed(&mut state.uncommitted, &holdings);
@@ -215,7 +230,7 @@ impl Replicator {
             is_called_away || (!is_filled && start.elapsed() > DELETION_SLICE)
         };
         let is_all_deleted = self.delete_garbage(&garbage, must_stop).await?;
-        Ok(left?.max(if is_all_deleted { Left::Nothing } else { Left::Moves }))
+        Ok(left?.max(if is_all_deleted && !has_declared { Left::Nothing } else { Left::Moves }))
     }
 
     /// An alarm that came before its shard was committed could not be reported then, and the commit

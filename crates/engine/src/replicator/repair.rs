@@ -136,6 +136,7 @@ impl Replicator {
             head: Mutex::default(),
             budget: Budget::new(BUDGET_BYTES),
             locks: KeyLocks::default(),
+            lines: Default::default(),
         };
         let mut places = Vec::new();
         for (rank, set) in sets.iter().enumerate() {
@@ -190,6 +191,8 @@ struct Queue<'a> {
     budget: Budget,
     /// Bricks that may share files are restored in turn, so that the later finds the earlier.
     locks: KeyLocks,
+    /// For a brick's lineage key, the first shard that began with it.
+    lines: parking_lot::Mutex<BTreeMap<u64, ShardId>>,
 }
 
 type Head<'a> = MutexGuard<'a, Option<Instant>>;
@@ -219,6 +222,12 @@ impl Queue<'_> {
     async fn repair(&self, head: Head<'_>, lacking: &Lacking, manifest: &Manifest) -> Result<()> {
         let (Replicator { local, alarms }, shard) = (self.replicator, lacking.shard);
         let entries = Vec::from_iter(manifest.0.values().copied());
+        // Versions share files only on one disk, and the earlier may still be on its way.
+        let mut keys = entries.iter().map(|entry| entry.key.lineage_key);
+        local.store.keep_in_line(shard, keys.clone());
+        if let Some(key) = keys.next() {
+            local.store.keep_beside(shard, *self.lines.lock().entry(key).or_insert(shard));
+        }
         let bytes = lacking.bytes / entries.len().max(1) as u64;
         let started = stream::unfold((entries.into_iter(), head), |(mut rest, head)| async move {
             let entry = rest.next()?;

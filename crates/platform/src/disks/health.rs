@@ -17,18 +17,11 @@ pub(super) struct Health {
     /// Whether its folder of shards could not be listed.
     pub cannot_list: bool,
     passes: u32,
-    /// Whether it may have folders whose homes are on other disks.
-    has_strays: bool,
 }
 
 impl Health {
     pub fn new(given: &Given) -> Self {
-        Self {
-            fault: given.disk.as_ref().err().cloned(),
-            cannot_list: false,
-            passes: 0,
-            has_strays: true,
-        }
+        Self { fault: given.disk.as_ref().err().cloned(), cannot_list: false, passes: 0 }
     }
 }
 
@@ -67,10 +60,9 @@ impl Disks {
             let health = &mut all[number];
             health.passes = if result.is_ok() { health.passes % PASSES + 1 } else { 0 };
             let (is_due, is_out) = (health.passes == PASSES, health.fault.is_some());
-            let has_strays = health.has_strays;
             drop(all);
             match result {
-                Ok(()) if is_due && (is_out || has_strays) => match self.admit(&disk) {
+                Ok(()) if is_due && is_out => match self.admit(&disk) {
                     Ok(names) => changed.extend(names),
                     Err(cause) => changed.extend(self.note_fault(number, &cause)),
                 },
@@ -112,7 +104,7 @@ impl Disks {
         folders.iter().try_for_each(|folder| if_found(disk.remove_dir(folder)).map(drop))
     }
 
-    /// Uses a disk, and gives the folders that it has added to.
+    /// Uses a disk, and gives the folders whose home it is.
     fn admit(&self, disk: &Numbered) -> io::Result<Vec<String>> {
         let (number, dir) = (disk.0, &self.given[disk.0].name);
         disk.1.sync_dir("")?;
@@ -124,13 +116,8 @@ impl Disks {
             self.clear_loose_files(&*disk.1)?;
             self.health.lock()[number].fault = None;
         }
-        let (mut names, mut has_strays) = (self.list_root(disk)?, false);
-        names.retain(|name| {
-            let merged = self.merge(disk, name);
-            has_strays |= merged.is_err();
-            was_out || merged.unwrap_or(false)
-        });
-        self.health.lock()[number].has_strays = has_strays;
+        let mut names = self.list_root(disk)?;
+        names.retain(|name| self.home(name).is_ok_and(|(home, _)| home == number));
         if was_out {
             tracing::info!(dir, "a disk works again");
         }

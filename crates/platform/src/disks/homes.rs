@@ -2,11 +2,18 @@
 //!
 //! A folder goes beside one whose files it will share, since a hard link cannot cross disks. Otherwise
 //! a stage's folders are dealt out evenly, since a job waits for its busiest disk.
+//!
+//! A disk that returns may have a folder that has been made again on another. That is a *stray*, until
+//! the store has merged the two.
 
-use std::{cmp::Reverse, collections::BTreeMap, io};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    io,
+};
 
-use super::{DRAFT_PREFIX, Disks, Numbered, SHARDS_FOLDER as ROOT, copy_over, each};
-use crate::{Disk, Space};
+use super::{Disks, Numbered, SHARDS_FOLDER as ROOT, each};
+use crate::{Space, Stray};
 
 /// The most wishes that are remembered. One is left over whenever its folder is never made.
 const WISHES: usize = 4096;
@@ -19,6 +26,8 @@ pub(super) struct Homes {
     by_name: BTreeMap<String, usize>,
     /// For a folder that is yet to be made, the one that it should be beside.
     wishes: BTreeMap<String, String>,
+    /// Each stray, with its disk.
+    strays: BTreeSet<(String, usize)>,
     roots: Vec<Root>,
 }
 
@@ -35,8 +44,8 @@ struct Root {
 
 impl Homes {
     pub fn new(disks: usize) -> Self {
-        let (by_name, wishes) = Default::default();
-        Self { by_name, wishes, roots: vec![Root::default(); disks] }
+        let (by_name, wishes, strays) = Default::default();
+        Self { by_name, wishes, strays, roots: vec![Root::default(); disks] }
     }
 
     pub fn wish(&mut self, name: &str, beside: &str) {
@@ -49,9 +58,51 @@ impl Homes {
         self.wishes.entry(name.into()).or_insert_with(|| beside.into());
     }
 
-    /// Forgets the folders on a disk, and gives their names.
+    /// Forgets the folders on a disk, and gives their names. Their strays take their places.
     pub fn vacate(&mut self, disk: usize) -> Vec<String> {
-        self.by_name.extract_if(.., |_, home| *home == disk).map(|(name, _)| name).collect()
+        let gone = self.by_name.extract_if(.., |_, home| *home == disk);
+        let gone = gone.map(|(name, _)| name).collect();
+        for (name, other) in std::mem::take(&mut self.strays) {
+            if other != disk {
+                self.find(name, other);
+            }
+        }
+        gone
+    }
+
+    /// Notes that a disk has a folder.
+    fn find(&mut self, name: String, disk: usize) {
+        match self.by_name.get(&name) {
+            Some(&home) if home == disk => {}
+            Some(_) => drop(self.strays.insert((name, disk))),
+            None => {
+                self.by_name.insert(name.clone(), disk);
+                self.strays.remove(&(name, disk));
+                self.roots[disk].made += 2;
+            }
+        }
+    }
+
+    /// Each stray's name, disk and home.
+    pub fn strays(&self) -> impl Iterator<Item = (String, usize, usize)> {
+        let with_home = |(name, disk): &(String, usize)| {
+            let home = self.by_name.get(name).filter(|&home| home != disk)?;
+            Some((name.clone(), *disk, *home))
+        };
+        self.strays.iter().filter_map(with_home)
+    }
+
+    /// Forgets a stray. False if it is not one, or has another home.
+    pub fn take_stray(&mut self, Stray { name, number, home, .. }: &Stray) -> bool {
+        self.by_name.get(name) == Some(home) && self.strays.remove(&(name.clone(), *number))
+    }
+
+    pub fn swap(&mut self, stray: &Stray) {
+        if self.take_stray(stray) {
+            self.by_name.remove(&stray.name);
+            self.find(stray.name.clone(), stray.number);
+            self.find(stray.name.clone(), stray.home);
+        }
     }
 
     /// The disk that was wished for. If the other folder is not there yet, it will follow this one.
@@ -63,12 +114,18 @@ impl Homes {
         self.by_name.get(self.wishes.entry(beside).or_insert_with(|| name.into())).copied()
     }
 
-    /// Gives a folder a home among these disks, unless it has one.
-    fn settle(&mut self, name: &str, roomy: &[(usize, Space)]) -> Option<usize> {
+    /// Gives a folder a home among these disks, unless it has one. It may also wish for a `tight` one.
+    fn settle(
+        &mut self,
+        name: &str,
+        roomy: &[(usize, Space)],
+        tight: Option<usize>,
+    ) -> Option<usize> {
         if let Some(&home) = self.by_name.get(name) {
             return Some(home);
         }
-        let wished = self.take_wish(name).filter(|disk| roomy.iter().any(|it| it.0 == *disk));
+        let is_allowed = |&disk: &usize| tight == Some(disk) || roomy.iter().any(|it| it.0 == disk);
+        let wished = self.take_wish(name).filter(is_allowed);
         let stage = name.trim_end_matches(|letter| letter != '.');
         let later = self.by_name.range(stage.to_owned()..);
         let siblings = later.take_while(|(other, _)| other.starts_with(stage));
@@ -102,10 +159,30 @@ impl Disks {
         disks
     }
 
+    /// The disk that a folder wishes for, if that is short of space and is still best, since no other
+    /// can spare room for copies of all the files that the folder would share.
+    fn tight_wish(&self, name: &str, roomy: &[(usize, Space)]) -> Option<usize> {
+        let beside = self.homes.lock().wishes.get(name)?.clone();
+        let (number, disk) = self.home(&beside).ok()?;
+        if roomy.iter().any(|it| it.0 == number) {
+            return None;
+        }
+        let size = |file: &String| Some(disk.stat(&format!("{ROOT}/{beside}/{file}")).ok()?.size);
+        let bytes = disk.list(&format!("{ROOT}/{beside}")).ok()?.iter().filter_map(size).sum();
+        let is_full = !disk.space().ok()?.has_room_for(0);
+        let can_spare = |(_, it): &(usize, Space)| match is_full {
+            true => it.has_room_for(bytes),
+            false => !Space { free: it.free.saturating_sub(bytes), ..*it }.is_short(),
+        };
+        (!roomy.iter().any(can_spare)).then_some(number)
+    }
+
     pub(super) fn create_home(&self, name: &str, path: &str) -> io::Result<()> {
-        let (mut roomy, mut homes) = (self.roomy(), self.homes.lock());
-        roomy.retain(|&(number, _)| self.health.lock()[number].fault.is_none());
-        let (number, disk) = self.numbered(homes.settle(name, &roomy))?;
+        let mut roomy = self.roomy();
+        let (tight, mut homes) = (self.tight_wish(name, &roomy), self.homes.lock());
+        let is_in_use = |&number: &usize| self.health.lock()[number].fault.is_none();
+        roomy.retain(|(number, _)| is_in_use(number));
+        let (number, disk) = self.numbered(homes.settle(name, &roomy, tight.filter(is_in_use)))?;
         homes.roots[number].made += 1;
         homes.roots[number].making += 1;
         drop(homes);
@@ -142,32 +219,7 @@ impl Disks {
         if self.health.lock()[*number].fault.is_some() {
             return Ok(Vec::new());
         }
-        for name in &names {
-            if !homes.by_name.contains_key(name) {
-                homes.by_name.insert(name.clone(), *number);
-                homes.roots[*number].made += 2;
-            }
-        }
+        names.iter().for_each(|name| homes.find(name.clone(), *number));
         Ok(names)
-    }
-
-    /// Removes a disk's folder if its home is another, once that has all its files. Either may have
-    /// the last copy of a brick. False if this disk is its home.
-    pub(super) fn merge(&self, (number, disk): &Numbered, name: &str) -> io::Result<bool> {
-        let (folder, (home_number, home)) = (format!("{ROOT}/{name}"), self.home(name)?);
-        if home_number == *number {
-            return Ok(false);
-        }
-        self.create_dir(&folder)?;
-        let there = home.list(&folder)?;
-        // Bricks' names begin with digits, so in this order each comes after its layers.
-        for file in disk.list(&folder)?.iter().rev() {
-            if there.binary_search(file).is_err() && !file.starts_with(DRAFT_PREFIX) {
-                copy_over(&**disk, &*home, &folder, file)?;
-            }
-        }
-        home.sync_dir(&folder)?;
-        home.sync_dir(ROOT)?;
-        disk.remove_dir(&folder).map(|()| true)
     }
 }

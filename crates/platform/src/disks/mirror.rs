@@ -17,7 +17,7 @@ use super::{
     copies::{Arbiter, CatalogCopy, Choice},
     if_found, put_file, read_file,
 };
-use crate::{Access, Disk, File, Stat};
+use crate::{Access, Disk, File, Space, Stat};
 
 pub(super) struct Mirror {
     /// Held for the whole of each change.
@@ -141,6 +141,12 @@ impl Mirror {
         let others = state.current.keys().filter(|&&it| it != number);
         let results = others.map(|&it| (it, Ok(()))).collect();
         state.settle(results).is_ok()
+    }
+
+    /// The space of the current copy that has most, since it is enough that one takes a file.
+    pub fn most_space(&self) -> Option<Space> {
+        let disks = self.state.lock().current.clone();
+        disks.values().filter_map(|disk| disk.space().ok()).max_by_key(|space| space.free)
     }
 
     /// Looks at the first copy that answers.

@@ -160,13 +160,6 @@ fn read_file(disk: &dyn Disk, path: &str) -> io::Result<bytes::Bytes> {
     file.read_range(0..file.size()?)
 }
 
-/// Copies a file of a folder to another disk, where it gets its name only once it is whole.
-fn copy_over(from: &dyn Disk, to: &dyn Disk, folder: &str, name: &str) -> io::Result<()> {
-    let (path, draft) = (format!("{folder}/{name}"), format!("{folder}/{DRAFT_PREFIX}copy"));
-    let copied = from.open(&path, Access::Read)?.copy_to(&*to.open(&draft, Access::Write)?);
-    copied.and_then(|()| to.rename(&draft, &path)).inspect_err(|_| drop(to.remove_file(&draft)))
-}
-
 /// Writes a file, which gets its name only once it is whole and synced.
 fn put_file(disk: &dyn Disk, draft: &str, path: &str, bytes: &[u8]) -> io::Result<()> {
     let write = || {

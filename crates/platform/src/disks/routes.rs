@@ -9,7 +9,7 @@ use std::{
 use halocline_core::Digest;
 
 use super::{CATALOG_FOLDER, Disks, Numbered, SHARDS_FOLDER, each, if_found};
-use crate::{Access, Disk, DiskState, File, Space, Stat};
+use crate::{Access, Disk, DiskState, File, Space, Stat, Stray};
 
 #[derive(PartialEq)]
 enum Route<'a> {
@@ -178,7 +178,12 @@ impl Disk for Disks {
     }
 
     fn space_at(&self, path: &str) -> io::Result<Space> {
-        self.find(path).map_or_else(|_| self.space(), |(_, disk)| disk.space())
+        let space = match route(path) {
+            Route::Mirror => self.mirror.most_space(),
+            Route::Home(name) if self.home(name).is_ok() => return self.home(name)?.1.space(),
+            _ => self.roomy().into_iter().map(|(_, space)| space).min_by_key(|it| it.free),
+        };
+        space.ok_or_else(|| io::Error::other("no disk answers"))
     }
 
     fn number_of(&self, path: &str) -> usize {
@@ -194,6 +199,24 @@ impl Disk for Disks {
 
     fn check(&self) -> Vec<String> {
         self.check_all()
+    }
+
+    fn strays(&self) -> Vec<Stray> {
+        let with_disk = |(name, number, home)| {
+            Some(Stray { name, disk: self.numbered(Some(number)).ok()?.1, number, home })
+        };
+        self.homes.lock().strays().filter_map(with_disk).collect()
+    }
+
+    fn make_home(&self, stray: &Stray) {
+        self.homes.lock().swap(stray);
+    }
+
+    fn remove_stray(&self, stray: &Stray) -> io::Result<()> {
+        if self.homes.lock().take_stray(stray) {
+            if_found(stray.disk.remove_dir(&format!("{SHARDS_FOLDER}/{}", stray.name)))?;
+        }
+        Ok(())
     }
 
     fn states(&self) -> Vec<DiskState> {

@@ -3,7 +3,10 @@
 use std::collections::BTreeSet;
 
 use halocline_catalog::{Status, Version};
-use halocline_platform::sim::{DiskFaults, Drive};
+use halocline_platform::{
+    Access,
+    sim::{DiskFaults, Drive},
+};
 use halocline_sim::{Client, Cluster, Setup, repaired};
 
 use crate::{SECOND, chain, committed, cumsum, derive, play, voters};
@@ -157,5 +160,65 @@ fn disks_that_were_used_apart_do_not_roll_the_catalog_back() {
         }
         (0..5).for_each(|node| cluster.boot(node));
         assert_eq!(client.open("c").await, Some(version));
+    });
+}
+
+#[test]
+fn repair_keeps_versions_together_even_if_their_first_bricks_differ() {
+    let cluster = cluster();
+    play(&cluster, async |client, source| {
+        let edit = client.edit(&source, [0..24, 0..8].into_iter().collect()).await.unwrap();
+        let (edited, _) = committed(client, edit).await;
+        cluster.machines[4].power_cut();
+        cluster.machines[4].drives().iter().for_each(Drive::erase);
+        cluster.boot(4);
+        status(client).await;
+        for drive in cluster.machines[4].drives() {
+            let index = |folder: String| folder.rsplit_once('.').unwrap().1.to_owned();
+            let indices = |of| Vec::from_iter(shards(drive, of).into_iter().map(index));
+            assert_eq!(indices(&source), indices(&edited));
+        }
+    });
+}
+
+#[test]
+fn a_disk_that_misses_a_recovery_keeps_the_last_copy_that_had_moved_to_it() {
+    let cluster = Cluster::new(Setup { disks: 2, nodes: 12, ..Setup::new(0) });
+    play(&cluster, async |client, source| {
+        let (voters, machines) = (voters(&cluster).await, &cluster.machines);
+        let on = |node: usize, folder: &String| {
+            machines[node].drives().iter().find(|it| shards(it, &source).contains(folder))
+        };
+        let mut all = machines.iter().flat_map(|it| shards(it.drive(), &source));
+        let folder = all.find(|it| voters[..3].iter().all(|&node| on(node, it).is_none())).unwrap();
+        let heir = (0..12).find(|it| !voters.contains(it) && on(*it, &folder).is_none()).unwrap();
+
+        // The shard moves, as if by entries that only the lost voters had.
+        machines.iter().for_each(|machine| machine.crash());
+        let away = &machines[heir].drives()[1];
+        let (holders, to) =
+            (Vec::from_iter((0..12).filter_map(|it| on(it, &folder))), away.mount());
+        to.create_dir(&folder).unwrap();
+        for name in holders[0].mount().list(&folder).unwrap() {
+            let path = format!("{folder}/{name}");
+            let file = holders[0].mount().open(&path, Access::Read).unwrap();
+            file.copy_to(&*to.open(&path, Access::Write).unwrap()).unwrap();
+        }
+        holders.iter().for_each(|drive| drive.mount().remove_dir(&folder).unwrap());
+        (0..12).filter(|it| !voters[..3].contains(it)).for_each(|node| cluster.boot(node));
+        cluster.sleep(SECOND).await;
+        away.set_broken(true);
+        cluster.sleep(5 * SECOND).await;
+
+        let recover = async || {
+            let lost = Vec::from_iter(voters[..3].iter().map(|&it| machines[it].addr().to_owned()));
+            cluster.ask(voters[3], async move |it| it.catalog().recover(&lost).await).await
+        };
+        cluster.eventually("the recovery", recover).await;
+        voters[..3].iter().for_each(|&node| cluster.boot(node));
+        cluster.sleep(5 * SECOND).await;
+        away.set_broken(false);
+        status(client).await;
+        client.read(&source, &source.schema.region).await;
     });
 }

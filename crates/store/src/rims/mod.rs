@@ -219,13 +219,17 @@ impl Store {
         drop(self.platform.disk.link(&format!("{from}/{RIM_PREFIX}{id}"), &path(to, id)));
     }
 
-    /// Removes every rim, if the disk is nearly full.
+    /// Removes every rim from each disk that is nearly full.
     pub fn shed_rims(&self) -> Result<()> {
         let disk = &self.platform.disk;
-        if has_room(disk.space()?) || !self.may_have_rims.swap(false, SeqCst) {
+        if disk.spaces()?.into_iter().all(has_room) || !self.may_have_rims.swap(false, SeqCst) {
             return Ok(());
         }
         for folder in self.shards()?.into_iter().map(folder) {
+            if disk.space_at(&folder).is_ok_and(has_room) {
+                self.may_have_rims.store(true, SeqCst);
+                continue;
+            }
             let names = disk.list(&folder).unwrap_or_default();
             for name in names.iter().filter(|name| name.starts_with(RIM_PREFIX)) {
                 drop(disk.remove_file(&format!("{folder}/{name}")));
