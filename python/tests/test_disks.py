@@ -203,3 +203,33 @@ def test_a_disk_that_was_taken_out_cannot_start_as_its_nodes_twin(servers: Serve
     assert servers.addresses[4] in twin.stderr.splitlines()[-1]
     urls = {node["url"] for node in servers.healthy().status()["nodes"]}
     assert urls == {f"https://{address}" for address in servers.addresses[:5]}
+
+
+def test_repair_shares_older_versions_files_beside_an_overwrite(tmp_path: Path) -> None:
+    def stored_bytes(folder: Path) -> int:
+        return sum({it.st_ino: it.st_size for it in map(Path.stat, folder.glob("*/*"))}.values())
+
+    cells = np.random.default_rng(0).random((2, 208, 64, 32))
+    with Servers(tmp_path, 5, brick_bytes=64 << 20) as servers, pytest.MonkeyPatch.context() as env:
+        env.setenv("HALOCLINE_TOKEN", servers.token)
+        for node in range(5):
+            servers.start(node, "a")
+        client, dims = servers.healthy(), ("time", "y", "x")
+        client.put("sst", cells[0, :200], dims=dims, chunks=(4, 64, 32))
+        for day in range(200, 208):
+            client.put("sst", cells[0, day : day + 1], dims=dims, append_dim="time")
+        older = set(servers.shards("?a"))
+        client.put("sst", cells[1], dims=dims, chunks=(4, 64, 32), overwrite=True)
+        wait(lambda: client.status()["settled"])
+        wait(lambda: set(Counter(servers.shards("?a")).values()) == {3})
+        held = [set(servers.shards(f"{node}a")) for node in range(5)]
+        node = next(at for at, it in enumerate(held) if len(it & older) > 8 and it - older)
+        servers.stop(node)
+        folder = tmp_path / f"{node}a/shards"
+        before = stored_bytes(folder)
+        for name in older:
+            shutil.rmtree(folder / name, ignore_errors=True)
+        servers.start(node, "a")
+        wait(lambda: len(older.intersection(servers.shards(f"{node}a"))) > 8)
+        servers.healthy()
+        assert before / 1.5 < stored_bytes(folder) < before * 1.5

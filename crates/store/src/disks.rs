@@ -20,11 +20,11 @@ impl Store {
         self.platform.disk.wish_beside(&folder(shard), &folder(other));
     }
 
-    /// The same, beside the shard that has most of the newest bricks with these lineage keys.
+    /// The same, beside the shard that has most of the nearest bricks with these lineage keys.
     pub fn keep_in_line(&self, shard: ShardId, lineage_keys: impl IntoIterator<Item = u64>) {
         let mut counts = BTreeMap::<_, usize>::new();
         let keys = lineage_keys.into_iter().take(SAMPLED_BRICKS);
-        for (_, holder) in keys.filter_map(|key| self.latest_in(key)) {
+        for (_, holder) in keys.filter_map(|key| self.neighbours(key, shard).first().copied()) {
             *counts.entry(holder).or_default() += 1;
         }
         if let Some((holder, _)) = counts.into_iter().max_by_key(|&(_, count)| count) {

@@ -5,9 +5,7 @@ mod rows;
 use std::{io, sync::Arc};
 
 use futures::{FutureExt, future::BoxFuture};
-use halocline_core::{
-    Counter, DType, Digest, Packing, Result, ShardId, TILE_CELLS, Tiling, ensure,
-};
+use halocline_core::{Counter, DType, Digest, Packing, Result, ShardId, TILE_CELLS, Tiling};
 use halocline_kernels::tile;
 use halocline_platform::{Access, Account, Activity, DIRECT_ALIGN, File};
 

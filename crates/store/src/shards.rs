@@ -140,6 +140,17 @@ impl Store {
         self.bricks.lock().in_lineage(lineage_key).last()
     }
 
+    /// The bricks with this lineage key in the shards just before and just after this one, which are
+    /// the likeliest to share tiles with its own. It does not block.
+    pub fn neighbours(&self, lineage_key: u64, shard: ShardId) -> Vec<(Entry, ShardId)> {
+        let known = self.bricks.lock();
+        let before = known.in_lineage(lineage_key).take_while(|&(_, it)| it <= shard).last();
+        before
+            .into_iter()
+            .chain(known.in_lineage(lineage_key).find(|&(_, it)| it > shard))
+            .collect()
+    }
+
     /// Opens a brick, even if it is known to be damaged. Its other tiles may still be read.
     pub fn brick(&self, shard: ShardId, entry: Entry, account: &Account) -> Result<Brick> {
         self.open_brick(shard, entry, Access::Read, account)

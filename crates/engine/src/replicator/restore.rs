@@ -2,7 +2,7 @@
 //!
 //! What this node has is used first, so that versions go on sharing their files.
 
-use std::collections::BTreeSet;
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use halocline_core::{ErrorKind, Result, ShardId, Stripe};
 use halocline_platform::Account;
@@ -80,10 +80,11 @@ impl Restorer {
         self.local.store.blocking(link).await
     }
 
-    /// Copies an open brick, but for the tiles that it can share with the last of its line.
+    /// Copies an open brick, but for the tiles that it can share with a neighbour in its line.
     pub async fn copy(&self, brick: OpenBrick, into: ShardId) -> Result<u64> {
         let (entry, contents) = (brick.entry(), brick.contents().clone());
-        let inheritance = match self.inheritance(entry, &contents).await {
+        let neighbours = self.local.store.neighbours(entry.key.lineage_key, into);
+        let inheritance = match self.best_inheritance(neighbours, &contents).await {
             Some(all) if self.is_for_places => self.covered_part(all, entry, contents, into).await,
             all => all,
         };
@@ -158,8 +159,33 @@ impl Restorer {
     /// The tiles that the brick shares with the last of its line.
     pub async fn inheritance(&self, entry: Entry, contents: &Contents) -> Option<Inheritance> {
         let latest = self.local.store.latest_in(entry.key.lineage_key);
-        let (earlier, holder) = latest.filter(|_| self.may_share)?;
-        let brick = self.open_undamaged(holder, earlier).await?;
+        self.best_inheritance(Vec::from_iter(latest), contents).await
+    }
+
+    /// The tiles that a brick shares with whichever of these has most of them, and is sound.
+    async fn best_inheritance(
+        &self,
+        others: Vec<(Entry, ShardId)>,
+        contents: &Contents,
+    ) -> Option<Inheritance> {
+        let mut offers = Vec::new();
+        for (other, holder) in if self.may_share { others } else { Vec::new() } {
+            let tiles = self.shared_tiles(holder, other, contents).await;
+            offers.extend(tiles.map(|tiles| (tiles, other, holder)));
+        }
+        let (tiles, other, holder) = offers.into_iter().min_by_key(|it| Reverse(it.0.len()))?;
+        self.check(holder, other).await?;
+        Some(Inheritance { brick: self.open_undamaged(holder, other).await?, tiles })
+    }
+
+    /// None if there are none.
+    async fn shared_tiles(
+        &self,
+        holder: ShardId,
+        other: Entry,
+        contents: &Contents,
+    ) -> Option<Vec<Vec<u64>>> {
+        let brick = self.open_undamaged(holder, other).await?;
         let (old, new) = (brick.contents(), contents);
         if (old.dtype, old.tiling.region.0.len()) != (new.dtype, new.tiling.region.0.len()) {
             return None;
@@ -169,12 +195,7 @@ impl Restorer {
                 && old.tiling.tile(position) == new.tiling.tile(position)
         };
         let common = old.tiling.positions().intersect(&new.tiling.positions())?;
-        let tiles: Vec<_> = common.points().filter(is_shared).collect();
-        if tiles.is_empty() {
-            return None;
-        }
-        self.check(holder, earlier).await?;
-        Some(Inheritance { brick: self.open_undamaged(holder, earlier).await?, tiles })
+        Some(Vec::from_iter(common.points().filter(is_shared))).filter(|tiles| !tiles.is_empty())
     }
 
     /// None unless all of a brick is sound.
