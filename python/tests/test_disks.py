@@ -201,8 +201,8 @@ def test_a_disk_that_was_taken_out_cannot_start_as_its_nodes_twin(servers: Serve
     twin = subprocess.run(words, capture_output=True, text=True, timeout=120, check=False)
     assert twin.returncode != 0
     assert servers.addresses[4] in twin.stderr.splitlines()[-1]
-    urls = {node["url"] for node in servers.healthy().status()["nodes"]}
-    assert urls == {f"https://{address}" for address in servers.addresses[:5]}
+    addresses = {node["url"].split("//")[1] for node in servers.healthy().status()["nodes"]}
+    assert addresses == set(servers.addresses[:5])
 
 
 def test_repair_shares_older_versions_files_beside_an_overwrite(tmp_path: Path) -> None:

@@ -225,11 +225,11 @@ impl Store {
         if disk.spaces()?.into_iter().all(has_room) || !self.may_have_rims.swap(false, SeqCst) {
             return Ok(());
         }
-        for folder in self.shards()?.into_iter().map(folder) {
-            if disk.space_at(&folder).is_ok_and(has_room) {
-                self.may_have_rims.store(true, SeqCst);
-                continue;
-            }
+        let folders = self.shards()?.into_iter().map(folder);
+        let (roomy, short): (Vec<_>, Vec<_>) =
+            folders.partition(|folder| disk.space_at(folder).is_ok_and(has_room));
+        self.may_have_rims.fetch_or(!roomy.is_empty(), SeqCst);
+        for folder in short {
             let names = disk.list(&folder).unwrap_or_default();
             for name in names.iter().filter(|name| name.starts_with(RIM_PREFIX)) {
                 drop(disk.remove_file(&format!("{folder}/{name}")));
