@@ -63,6 +63,8 @@ pub enum Function {
         name: ArrayString<24>,
         revision: u32,
     },
+    /// An int64 or a uint64 as a float64. It fails if that would round it.
+    Unrounded,
 }
 
 impl Map {
@@ -72,6 +74,7 @@ impl Map {
         match self.function {
             IsNull | Equal | NotEqual | Less | LessEqual => DType::Bool,
             Cast(dtype) => dtype,
+            Unrounded => DType::Float64,
             _ => self.input,
         }
     }

@@ -68,10 +68,16 @@ fn apply(map: &Map, operator: &Operator, inputs: &[&Tile], output: &mut Tile) ->
     let cells: Vec<&[u8]> = inputs.iter().map(|input| &input.cells[..]).collect();
     halocline_kernels::map(map, &cells, &mut output.cells).map_err(|place| {
         let (cell, dtype) = (operator.index_of(&output.region.point(place as u64)), operator.dtype);
-        error!(
-            Invalid,
-            "cell {cell:?} is missing or does not fit {dtype}; use fillna or clip first"
-        )
+        match map.function {
+            Function::Unrounded => error!(
+                Invalid,
+                "float64 would round the integer in cell {cell:?}; if that will do, use astype first"
+            ),
+            _ => error!(
+                Invalid,
+                "cell {cell:?} is missing or does not fit {dtype}; use fillna or clip first"
+            ),
+        }
     })?;
     // These only choose among their inputs' values, so the result may fit the same packings.
     if matches!(map.function, Function::Where | Function::FillNa) {

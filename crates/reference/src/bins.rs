@@ -97,6 +97,11 @@ impl Array {
         let counts = of_lines(&|values| values.len() as f64)?.over_axes("sum", &rest)?;
         let totals = match &**fold {
             "count" => return counts.astype(DType::Int64),
+            "sum" | "min" | "max" if !self.dtype.is_float() => {
+                let totals = self.exact_bins(fold, (&dims, &rest), members)?;
+                let is_held = totals.integers().into_iter().all(|it| it as f64 as i128 == it);
+                is_held.then_some(totals).ok_or(Error::Unfit)?
+            }
             "min" | "max" => of_lines(&|it| best(fold, it.into_iter()).unwrap_or(f64::NAN))?
                 .over_axes(fold, &rest)?,
             _ => of_lines(&|it| it.iter().fold(0.0, |sum, x| sum + x))?.over_axes("sum", &rest)?,

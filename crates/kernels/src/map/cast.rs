@@ -63,6 +63,15 @@ pub(super) fn cast(from: DType, to: DType, block: Block) -> Result<(), usize> {
     Ok(())
 }
 
+/// Integers of 64 bits as float64. The error is the place of the first that it would round.
+pub(super) fn unrounded(from: DType, block: Block) -> Result<(), usize> {
+    match from {
+        UInt64 => check(&block, |a: u64| a as f64 as u128 == a.into())?,
+        _ => check(&block, |a: i64| a as f64 as i128 == a.into())?,
+    }
+    cast(from, Float64, block)
+}
+
 #[inline(always)]
 fn rounded<F: Float, T: Float>(a: F) -> T {
     T::round(a.into()).canonical()

@@ -71,6 +71,7 @@ pub fn map(map: &Map, inputs: &[&[u8]], output: &mut [u8]) -> Result<(), usize> 
 fn apply(function: Function, input: DType, block: Block) -> Result<(), usize> {
     match (function, input) {
         (Function::Cast(to), _) => return cast::cast(input, to, block),
+        (Function::Unrounded, _) => return cast::unrounded(input, block),
         (Function::Named { name, .. }, _) => named::apply(&name, input, block),
         (_, DType::Float32) => arithmetic::float32(function, block),
         (_, DType::Float64) => arithmetic::float64(function, block),

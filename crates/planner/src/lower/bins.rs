@@ -37,13 +37,13 @@ impl Lowering<'_> {
 
         let (mut frame, mut inputs) = (value.frame(&mut self.graph), vec![value.operator]);
         let wide = types::total(value.schema.dtype);
-        if exact {
-            let is_whole = !wide.is_float() && matches!(fold, Fold::Sum | Fold::Min | Fold::Max);
-            ensure!(
-                is_whole && min_count.is_none(),
-                Invalid,
-                "exact is for the sum, min or max of integers, with no min_count"
-            );
+        let is_whole = !wide.is_float() && matches!(fold, Fold::Sum | Fold::Min | Fold::Max);
+        ensure!(
+            !exact || is_whole && min_count.is_none(),
+            Invalid,
+            "exact is for the sum, min or max of integers, with no min_count"
+        );
+        if is_whole {
             inputs[0] = frame.cast(value.operator, wide)?;
         }
         let mut results = vec![Axis::new(PARTS, 2 + u64::from(exact))];
@@ -59,7 +59,7 @@ impl Lowering<'_> {
             Fold::Max => Fold::Max,
         };
         let keys = binnings.iter().map(|it| it.0.clone()).collect();
-        let kind = match exact {
+        let kind = match is_whole {
             true => LineKind::IntegerBins { fold, keys },
             false => LineKind::Bins { fold: partial, keys },
         };
@@ -74,13 +74,16 @@ impl Lowering<'_> {
             self.arranged(&part, &value, "", axes[0])
         };
         let (totals, counts) = (part(0)?, part(1)?);
+        let totals = if is_whole {
+            let parts = [totals, counts.clone(), part(2)?];
+            self.exact_totals(parts, fold, wide, &rest)?
+        } else {
+            self.over_rest(totals, partial, &rest)?
+        };
         if exact {
-            let parts = [totals, counts, part(2)?];
-            let totals = self.exact_totals(parts, fold, wide, &rest)?;
             let dtype = if fold == Fold::Sum { wide } else { value.schema.dtype };
             return self.unary(totals, Function::Cast(dtype));
         }
-        let totals = self.over_rest(totals, partial, &rest)?;
         let mut counts = self.over_rest(counts, Fold::Sum, &rest)?;
         if fold == Fold::Count {
             counts.labels.drop_units();
@@ -91,6 +94,9 @@ impl Lowering<'_> {
         let (counts, mut total) = (frame.cells(counts)?, result.operator);
         if fold == Fold::Mean {
             total = frame.map(Function::Divide, &[total, counts])?;
+        }
+        if is_whole {
+            total = frame.map(Function::Unrounded, &[total])?;
         }
         let least = frame.number(Weak::Integer(min_count.unwrap_or(1).into()), DType::Float64)?;
         let is_enough = frame.map(Function::LessEqual, &[least, counts])?;

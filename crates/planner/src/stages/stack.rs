@@ -80,7 +80,7 @@ fn action(operator: &Operator) -> Option<LayerAction> {
     match &operator.action {
         Action::Map(map) => match map.function {
             Cast(DType::Float32 | DType::Float64) => Some(LayerAction::Map(map.clone())),
-            Cast(_) | Where | FillNa => None,
+            Cast(_) | Unrounded | Where | FillNa => None,
             _ => Some(LayerAction::Map(map.clone())),
         },
         Action::Stencil(
