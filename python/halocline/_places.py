@@ -19,6 +19,11 @@ if TYPE_CHECKING:
 PAIRS = (["lat", "lon"], ["latitude", "longitude"])
 #: Two places are the same within so many degrees, which is above the rounding of float32.
 DEGREES = 1e-3
+#: The most distances to measure from cells that take from afar. Past that, those are sampled.
+COMPARISONS = 1 << 26
+
+#: A grid's coordinates, and the lengths of its dimensions.
+Grid = tuple[Mapping[str, Any], Mapping[str, int]]
 
 
 def map_coords(grid: Plan | xr.DataArray, dims: Sequence[str]) -> dict[str, Any]:
@@ -43,11 +48,10 @@ def check_file(
     """Compares the cells that have weights with the file's centres, if it lists them."""
     end, index = {"source": ("a", "col"), "target": ("b", "row")}[side]
     listed = [f"yc_{end}", f"xc_{end}"]
-    pair = next((it for it in PAIRS if set(it) <= set(coords)), None)
-    if pair is None or not set(listed) <= set(file.variables):
+    if not (set(listed) <= set(file.variables) and (places := _places(coords, sizes))):
         return
     used = file[index].values.astype(int) - 1
-    lat, lon = (_degrees(coords[it].set_dims(dict(sizes)))[used] for it in pair)
+    lat, lon = (it[used] for it in places)
     y, x = (_degrees(file[it])[used] for it in listed)
     east = ((lon - x + 180) % 360 - 180) * np.cos(np.deg2rad(y))
     if (is_apart := np.hypot(lat - y, east) > DEGREES).any():
@@ -57,6 +61,58 @@ def check_file(
             f"({lat[at]:g}, {lon[at]:g}); put the {side} in their order, or, if it is the same "
             f"grid, give the weights as a Dataset without {' and '.join(listed)}"
         )
+
+
+def check_near(file: xr.Dataset, source: Grid, target: Grid) -> None:
+    """Refuses weights by which a cell takes only from far away, as those of another grid do.
+
+    A cell beyond the source or its mask may take from afar, but not past other cells that have
+    weights. Cells that the file places itself need no such check.
+    """
+    if {"yc_a", "xc_a", "yc_b", "xc_b"} <= set(file.variables):
+        return
+    old, new = _points(*source), _points(*target)
+    if old is None or new is None:
+        return
+    has_weight = abs(file["S"].values) > 0
+    rows, columns = (file[it].values[has_weight].astype(int) - 1 for it in ("row", "col"))
+    slack = _diagonals(old)[columns] + _diagonals(new)[rows] + np.deg2rad(DEGREES)
+    old, new = old.reshape(-1, 3), new.reshape(-1, 3)
+    # By how much each cell's nearest source lies beyond its neighbours.
+    excess = np.full(len(new), np.nan)
+    np.fmin.at(excess, rows, np.linalg.norm(old[columns] - new[rows], axis=1) - slack)
+    far, used = np.flatnonzero(excess > 0), old[np.unique(columns)]
+    for row in far[:: len(far) * len(used) // COMPARISONS + 1]:
+        if (np.linalg.norm(used - new[row], axis=1) < excess[row]).any():
+            raise Invalid(
+                f"the weights are not for these grids: the target's cell {row} takes from cell "
+                f"{columns[rows == row][0]} of the source, and from none that is near it; give the "
+                "grids that the weights were made for, in the same order"
+            )
+
+
+def _places(coords: Mapping[str, Any], sizes: Mapping[str, int]) -> list[Any]:
+    """The latitude and the longitude of each cell, if the grid has them."""
+    pair = next((it for it in PAIRS if set(it) <= set(coords)), [])
+    return [_degrees(coords[it].set_dims(dict(sizes))) for it in pair]
+
+
+def _points(coords: Mapping[str, Any], sizes: Mapping[str, int]) -> Any:
+    """The cells on a sphere of radius 1, in the grid's shape."""
+    if not (places := _places(coords, sizes)):
+        return None
+    lat, lon = np.deg2rad(places).reshape(2, *sizes.values())
+    return np.stack([np.cos(lat) * np.cos(lon), np.cos(lat) * np.sin(lon), np.sin(lat)], axis=-1)
+
+
+def _diagonals(points: Any) -> Any:
+    """The size of each cell, judged by its further neighbour along each axis."""
+    squares = np.zeros(points.shape[:-1])
+    for axis in range(squares.ndim):
+        along = np.moveaxis(points, axis, 0)
+        gaps = np.square(np.diff(along, axis=0, prepend=along[:1], append=along[-1:])).sum(axis=-1)
+        squares += np.moveaxis(np.maximum(gaps[:-1], gaps[1:]), 0, axis)
+    return np.sqrt(squares).ravel()
 
 
 def _degrees(places: Any) -> Any:

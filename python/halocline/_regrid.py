@@ -13,11 +13,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._builder import Builder, names, narrowed
-from ._places import PAIRS, check_array, check_file, map_coords
+from ._places import PAIRS, check_array, check_file, check_near, map_coords
 from ._strict import Strict, flag
 from .array import Array
 from .client import Client
-from .errors import Gone, Invalid, NotFound
+from .errors import Conflict, Gone, Invalid, JobFailed, NotFound
 
 if TYPE_CHECKING:
     import xarray as xr
@@ -72,8 +72,11 @@ class Regridder(Strict):
         labels = {dim: source[dim] for dim in self._dims}
         cells = _matrix(file, [it.size for it in labels.values()], grid.shape)
         self._coords = map_coords(source, self._dims)
-        check_file(file, "source", self._coords, {dim: it.size for dim, it in labels.items()})
-        check_file(file, "target", map_coords(grid, list(self._to)), self._to)
+        old = self._coords, {dim: it.size for dim, it in labels.items()}
+        new = map_coords(grid, list(self._to)), self._to
+        check_file(file, "source", *old)
+        check_file(file, "target", *new)
+        check_near(file, old, new)
         coords = {dim: it.variable for dim, it in labels.items() if dim in source.coords}
         matrix = xr.DataArray(cells, coords, [PART, BAND, LAYER, *self._dims])
         mark, client = _hash(matrix, grid), Client(source._session)
@@ -211,7 +214,17 @@ def _hash(*arrays: xr.DataArray) -> str:
 
 def _stored(client: Client, name: str, array: xr.DataArray, chunks: dict[str, int]) -> Array:
     """The version with these cells, by its number, so that a plan that reads it can be saved."""
-    with suppress(NotFound, Gone):
-        if (found := client.open(name)).attrs.get(HASH) == array.attrs[HASH]:
-            return client.open(name, found.version)
-    return client.open(name, client.put(name, array, chunks=chunks).version)
+
+    def find() -> int | None:
+        with suppress(NotFound, Gone):
+            if (found := client.open(name)).attrs.get(HASH) == array.attrs[HASH]:
+                return found.version
+        return None
+
+    try:
+        version: int | None = find() or client.put(name, array, chunks=chunks).version
+    except (Conflict, JobFailed):
+        # Another thread or worker may have stored the same meanwhile.
+        if (version := find()) is None:
+            raise
+    return client.open(name, version)

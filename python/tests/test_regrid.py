@@ -21,6 +21,12 @@ def sst(client: halocline.Client) -> halocline.Array:
     return client.put(fresh(), DATA, chunks={"time": 7, "lon": 8})
 
 
+@pytest.fixture(autouse=True)
+def _any_matrix(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Random weights test the product best. `test_meanings.py` shows that they would be refused."""
+    monkeypatch.setattr("halocline._regrid.check_near", lambda *_: None)
+
+
 def weights(count: int, cells: int = 21) -> xr.Dataset:
     """In no order, with repeats. The last cell has none."""
     random = np.random.default_rng(count)

@@ -1,0 +1,15 @@
+# `Regridder` applied another grid's weights
+
+**Found by** the reader of the journal, where it was recorded as a limit.
+
+**Cause.** xESMF's files name no grid, and only files that do were checked.
+
+**Fix.** Weights are refused if some target cell's nearest source is further than another cell that has weights, by more than the two cells' diagonals. Threads that make the same `Regridder` at once also take the winner's stored weights, where all but one failed.
+
+**Tried or guessed first.** A plain limit on distance would refuse nearest-neighbour weights beyond a coast or the source's edge.
+
+**What is left.** A grid that is shifted by a cell or two passes, since sound weights can look the same.
+
+**Tests.** `test_weights_of_another_grid_are_refused` and `test_cells_beyond_the_source_or_its_mask_may_take_from_afar` in `test_meanings.py`. `test_regrid.py` multiplies by random matrices, and so turns this check off.
+
+**Cost.** A matrix that is no regridding is refused if both grids have a latitude and a longitude.
