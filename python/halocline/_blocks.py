@@ -79,11 +79,20 @@ class Key:
     labels: NDArray[Any] | None = None
 
 
+def _name(key: Any) -> str:
+    """What xarray would call a key: its coordinate, its part of a date, or its variable."""
+    if not isinstance(key, Builder):
+        return str(key.name or "group")
+    coords = [it.arguments["name"] for it in key._step.chain() if it.op == "coordinate"]
+    return str(coords[-1] if coords else key._step.source().arguments["source"]).rpartition(".")[2]
+
+
 def by_labels(plan: Plan, group: Any) -> Key:
     """A bin for each value that a coordinate, a DataArray or a small plan has."""
     group = plan[group] if isinstance(group, str) else group
     if not hasattr(group, "compute"):
         raise Invalid(f"groupby takes a name, a DataArray or a plan, not {group!r:.40}")
+    name = _name(group)
     cells: xr.DataArray = group.compute()
     is_known = cells.notnull().values
     labels, codes = np.unique(cells.values[is_known], return_inverse=True)
@@ -94,7 +103,7 @@ def by_labels(plan: Plan, group: Any) -> Key:
         group = type(cells)(places, cells.coords, cells.dims)
     elif len(np.unique(numbers := labels.astype(float))) < len(labels):
         raise Invalid("the labels are too large for float64 to tell apart")
-    return Key(group, {"dim": str(cells.name or "group"), "labels": numbers.tolist()}, labels)
+    return Key(group, {"dim": name, "labels": numbers.tolist()}, labels)
 
 
 def by_edges(
@@ -104,11 +113,24 @@ def by_edges(
     group = plan[group] if isinstance(group, str) else group
     if np.ndim(bins) != 1 or np.asarray(bins).dtype.kind not in "iuf":
         raise Invalid("give the bins' edges as numbers, as in numpy.linspace(0, 30, 61)")
-    name = group._step.source().arguments["source"] if isinstance(group, Builder) else group.name
     # Edges in a DataArray name their dimension.
-    dim = str(getattr(bins, "dims", [f"{name or 'group'}{suffix}"])[0])
+    dim = str(getattr(bins, "dims", [_name(group) + suffix])[0])
     edges = [plan._operand(edge) for edge in np.asarray(bins, float).tolist()]
     return Key(group, {"dim": dim, "edges": edges, "closed": closed}, labels)
+
+
+def grouped(plan: Plan, keys: Sequence[Key]) -> Parts:
+    """`binned`, for xarray's groups. Unlike a histogram, those never repeat a cell."""
+    own, parts = {str(it) for key in keys for it in key.of.dims}, binned(plan, keys)
+    if lacking := sorted(own - set(plan.dims)):
+        raise Invalid(f"the groups lie along {lacking[0]!r}, which is not among {plan.dims}")
+
+    def reduce(dim: Dims, **fold: object) -> Plan:
+        if (dims := listed(dim)) and own.isdisjoint(dims):
+            raise Invalid(f"a reduction by groups must include one of {sorted(own)}")
+        return parts._reduce(dim, **fold)
+
+    return Parts(plan, reduce)
 
 
 def binned(plan: Plan, keys: Sequence[Key]) -> Parts:

@@ -1,7 +1,11 @@
 """When a selection may be read whole into memory, because NumPy or a user asks for its cells."""
 
 import sys
+from collections.abc import Callable
 from types import FrameType
+from typing import Any
+
+import numpy as np
 
 from .errors import Invalid
 
@@ -38,3 +42,23 @@ def check_not_for_xarray() -> None:
 
 def _package(frame: FrameType) -> str:
     return str(frame.f_globals.get("__name__")).partition(".")[0]
+
+
+class NumpyFunctions:
+    """An `__array_function__` that only NumPy sees, which looks for one on the class.
+
+    `array_equal` takes any failure to read its arguments for a difference, so they are read first.
+    xarray looks on the object, and would take one that had it for an array in memory.
+    """
+
+    def __get__(self, plan: object, kind: type) -> Callable[..., Any]:
+        if plan is not None:
+            raise AttributeError("__array_function__")
+        return _call_numpy
+
+
+def _call_numpy(_: object, function: Any, types: Any, arguments: Any, named: Any) -> Any:
+    if function in (np.array_equal, np.array_equiv):
+        arguments = (*map(np.asarray, arguments[:2]), *arguments[2:])
+        named = {k: np.asarray(it) if k in ("a1", "a2") else it for k, it in named.items()}
+    return np.empty(0).__array_function__(function, (np.ndarray,), arguments, named)

@@ -72,7 +72,8 @@ class Elementwise(Builder, Operators):
         if numbers.dtype.kind not in "biuf":
             raise Invalid(f"isin takes a list of numbers, not {test_elements!r:.40}")
         # NumPy gives the list a type, so a float32 0.1 is not in [0.1].
-        cells = self.astype(float) if numbers.dtype.kind == "f" else self
+        is_float = "f" in (numbers.dtype.kind, self._itself.dtype.kind)
+        cells = self.astype(float) if is_float else self
         return cells._then("isin", values=[self._operand(it) for it in numbers.tolist()])
 
     def round(self, decimals: int = 0) -> Plan:

@@ -20,14 +20,13 @@ Indexers = Mapping[str, Any] | None
 class Indexing(Builder):
     """A box can be read at once. A stride, a list or a mask moves cells, and so takes a job."""
 
-    def isel(self, indexers: Indexers = None, /, drop: bool = False, **more: Any) -> Plan:
+    def isel(self, indexers: Indexers = None, drop: bool = False, **more: Any) -> Plan:
         """Selects by index: `time=slice(100, 900)` is half-open, and `depth=0` drops `depth`."""
         return self._select("isel", {**(indexers or {}), **more}, _select.index, drop)
 
     def sel(
         self,
         indexers: Indexers = None,
-        /,
         method: Literal["nearest", "pad", "ffill", "backfill", "bfill"] | None = None,
         tolerance: object = None,
         drop: bool = False,
@@ -53,16 +52,16 @@ class Indexing(Builder):
         """`loc["2007", -30:30]` is `sel` with the dimensions in order."""
         return Locator(self._itself)
 
-    def head(self, indexers: Indexers = None, /, **more: int) -> Plan:
+    def head(self, indexers: Indexers = None, **more: int) -> Plan:
         """The first cells of some dimensions, as in `time=3`, or else five of each."""
         return self.isel({dim: slice(n) for dim, n in self._counts(indexers, more).items()})
 
-    def tail(self, indexers: Indexers = None, /, **more: int) -> Plan:
+    def tail(self, indexers: Indexers = None, **more: int) -> Plan:
         """The last cells of some dimensions, as in `time=3`, or else five of each."""
         counts = self._counts(indexers, more).items()
         return self.isel({dim: slice(-n, None if n else 0) for dim, n in counts})
 
-    def thin(self, indexers: Indexers = None, /, **more: int) -> Plan:
+    def thin(self, indexers: Indexers = None, **more: int) -> Plan:
         """Every nth cell of some dimensions, as in `time=7`."""
         return self.isel(
             {dim: slice(None, None, n) for dim, n in {**(indexers or {}), **more}.items()}

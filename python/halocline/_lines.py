@@ -5,7 +5,7 @@ from __future__ import annotations
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any
 
-from ._builder import Builder, Operand, one_name
+from ._builder import Builder, Operand, one_name, values
 from .errors import Invalid
 
 if TYPE_CHECKING:
@@ -67,13 +67,19 @@ def polyval(coord: Plan | xr.DataArray, coeffs: Plan, degree_dim: str = "degree"
     """A fitted polynomial's values at some labels, as `xarray.polyval`."""
     import xarray as xr  # noqa: PLC0415 - xarray is slow to import.
 
+    from ._dates import as_numbers  # noqa: PLC0415
+
     if not isinstance(coeffs, Lines):
         raise Invalid("halocline.polyval takes the polyfit_coefficients of a plan's polyfit")
     if isinstance(coord, xr.DataArray) and coord.dtype.kind in "mMO":
-        coord = xr.polyval(coord, xr.DataArray([1.0], {"degree": [1]}))
-    x, powers = coord, coeffs[degree_dim].values.tolist()
+        numbers = as_numbers(coord.variable, str(coord.name))
+        coord = xr.DataArray(
+            numbers.where(coord.variable.notnull()), coord.coords, attrs=numbers.attrs
+        )
+    labels = coord if isinstance(coord, Builder) else coeffs._plan(values(coord))
+    x, powers = labels._then("positions"), coeffs[degree_dim].values.tolist()
     result = coeffs.sel({degree_dim: max(powers)}, drop=True)
     for power in reversed(range(max(powers))):
         result = result * x
         result = result + coeffs.sel({degree_dim: power}, drop=True) if power in powers else result
-    return result.broadcast_like(x).transpose(*map(str, x.dims), ...)
+    return result.broadcast_like(coord).transpose(*map(str, coord.dims), ...)

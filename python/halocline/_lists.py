@@ -7,10 +7,9 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 import xarray as xr
-from numpy.typing import NDArray
-from pandas.errors import InvalidIndexError
 
 from ._builder import Builder
+from ._select import MISSING, label
 from .errors import Invalid
 
 if TYPE_CHECKING:
@@ -20,12 +19,19 @@ if TYPE_CHECKING:
 def take(plan: Plan, indexers: Mapping[str, Any], near: Mapping[str, Any] | None) -> Plan:
     """Takes lists of indices, or with `near` of labels. DataArrays on one dimension are points."""
     for to, lists in by_dimension(indexers).items():
-        indices = {}
+        indices, labels = {}, {}
         for dim, given in lists.items():
             if given.dtype.kind == "b":
                 plan = fitted(plan, given.rename({to: dim}) if to != dim else given, dim)
-            indices[dim] = _indices(plan, dim, given, near).tolist()
-        plan = plan._then("take", indices=indices, points=to)
+                indices[dim] = np.flatnonzero(given.values).tolist()
+            elif near is not None:
+                labels[dim] = [MISSING if it is None else label(it) for it in given.values]
+            elif given.size and given.dtype.kind not in "iu":
+                raise Invalid(f"isel takes whole numbers, not {given.dtype}; use sel for labels")
+            else:
+                indices[dim] = given.values.tolist()
+        rule = {**near, "tolerance": label(near["tolerance"])} if near and labels else {}
+        plan = plan._then("take", indices=indices or None, labels=labels or None, **rule, points=to)
         for given in lists.values():
             if to not in lists and given.dtype.kind != "b":
                 plan = with_coords_of(plan, given)
@@ -43,7 +49,8 @@ def by_dimension(indexers: Mapping[str, Any]) -> dict[str, dict[str, xr.DataArra
             )
         given = indexer.compute() if isinstance(indexer, Builder) else indexer
         if not isinstance(given, xr.DataArray):
-            given = xr.DataArray(np.asarray(given), dims=getattr(given, "dims", dim))
+            dims, attrs = getattr(given, "dims", dim), getattr(given, "attrs", None)
+            given = xr.DataArray(np.asanyarray(given), dims=dims, attrs=attrs)
         found.setdefault(str(given.dims[0]), {})[dim] = given
     for to, lists in found.items():
         labels = [it[to].variable for it in lists.values() if to in it.coords]
@@ -52,17 +59,10 @@ def by_dimension(indexers: Mapping[str, Any]) -> dict[str, dict[str, xr.DataArra
     return found
 
 
-def as_labels(plan: Plan, dim: str, given: xr.DataArray) -> xr.DataArray:
-    """Labels for a dimension, with any text read as dates in its calendar."""
-    if given.dtype.kind != "U":
-        return given
-    own = plan._coord(dim)
-    try:
-        kind: dict[str, Any] = {"calendar": own.dt.calendar, "use_cftime": own.dtype.kind == "O"}
-        dates = [xr.date_range(text, periods=1, **kind).values[0] for text in given.values.tolist()]
-    except (AttributeError, ValueError):
-        raise Invalid(f"{given.values!s:.60} are not dates on {dim!r}") from None
-    return xr.DataArray(dates, dims=given.dims)
+def as_list(dim: str, one: Any) -> xr.DataArray:
+    """One label as a list of one, with any attributes that it has."""
+    one = one.compute() if isinstance(one, Builder) else one
+    return xr.DataArray(np.ravel(one), dims=dim, attrs=getattr(one, "attrs", None))
 
 
 def with_coords_of(plan: Plan, given: xr.DataArray) -> Plan:
@@ -93,20 +93,3 @@ def dropped(plan: Plan, cond: object) -> Plan:
         is_run = len(kept) > 0 and kept[-1] - kept[0] < len(kept)
         plan = fitted(plan, mask, dim).isel({dim: slice(kept[0], kept[-1] + 1) if is_run else kept})
     return plan
-
-
-def _indices(
-    plan: Plan, dim: str, given: xr.DataArray, near: Mapping[str, Any] | None
-) -> NDArray[Any]:
-    if given.dtype.kind == "b":
-        return np.flatnonzero(given.values)
-    if near is None:
-        if given.size and given.dtype.kind not in "iu":
-            raise Invalid(f"isel takes whole numbers, not {given.dtype}; use sel for labels")
-        return given.values
-    labels = plan._coord(dim)
-    places = xr.DataArray(np.arange(labels.size), {dim: labels.variable.copy()}, dim)
-    try:
-        return places.sel({dim: given.values}, **near).values
-    except (KeyError, TypeError, ValueError, InvalidIndexError) as cause:
-        raise Invalid(f"cannot select on {dim!r}: {cause}") from None

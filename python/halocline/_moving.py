@@ -36,18 +36,18 @@ class Moving(Builder):
         """The same, with the dimensions reversed."""
         return self.transpose()
 
-    def chunk(self, chunks: Mapping[str, int] | None = None, /, **more: int) -> Plan:
+    def chunk(self, chunks: Mapping[str, int] | None = None, **more: int) -> Plan:
         """Gives dimensions other chunk lengths, as in `time=365`. -1 is the whole dimension."""
         return self._then("chunk", chunks={**(chunks or {}), **more})
 
-    def expand_dims(self, dim: Any = None, /, axis: int | None = None, **more: Any) -> Plan:
+    def expand_dims(self, dim: Any = None, axis: int | None = None, **more: Any) -> Plan:
         """Repeats the cells along new dimensions: "member", `member=3` or `depth=[0, 10]`."""
         new = {**(dim if isinstance(dim, Mapping) else dict.fromkeys(names(dim or []), 1)), **more}
         plan = self._itself
         for name, labels in reversed(new.items()):
             size = len(labels) if np.ndim(labels) else labels
             plan = plan._then("expand_dims", dim=name, size=size)
-            plan = plan.assign_coords({name: np.asarray(labels)}) if np.ndim(labels) else plan
+            plan = plan.assign_coords({name: _index(name, labels)}) if np.ndim(labels) else plan
         if not axis:
             return plan
         order = list(self._itself.dims)
@@ -62,7 +62,7 @@ class Moving(Builder):
         everywhere = other.drop_vars(others).isin([]) == 0
         return self._itself.where(everywhere, self._itself).transpose(*map(str, other.dims), ...)
 
-    def roll(self, shifts: Indexers = None, /, roll_coords: bool = False, **more: int) -> Plan:
+    def roll(self, shifts: Indexers = None, roll_coords: bool = False, **more: int) -> Plan:
         """Shifts cells, and brings those that fall off one end back at the other."""
         plan = self._itself
         for dim, by in {**(shifts or {}), **more}.items():
@@ -72,7 +72,6 @@ class Moving(Builder):
     def pad(
         self,
         pad_width: Indexers = None,
-        /,
         mode: Literal["constant", "edge", "wrap", "reflect", "symmetric"] = "constant",
         constant_values: Operand | None = None,
         **more: int | tuple[int, int],
@@ -107,7 +106,6 @@ class Moving(Builder):
     def interp(
         self,
         coords: Indexers = None,
-        /,
         method: Literal["linear", "nearest"] = "linear",
         **more: Any,
     ) -> Plan:
@@ -116,13 +114,12 @@ class Moving(Builder):
         DataArrays that share a dimension are read side by side, as the points of a track.
         """
         from ._labels import encode_coord  # noqa: PLC0415 - xarray is slow to import.
-        from ._lists import as_labels, by_dimension, with_coords_of  # noqa: PLC0415
+        from ._lists import as_list, by_dimension, with_coords_of  # noqa: PLC0415
 
         plan, wanted = self._itself, {**(coords or {}), **more}
-        single = {dim: np.ravel(it) for dim, it in wanted.items() if not np.ndim(it)}
+        single = {dim: as_list(dim, it) for dim, it in wanted.items() if not np.ndim(it)}
         for lists in by_dimension(wanted | single).values():
-            labels = {dim: as_labels(plan, dim, it) for dim, it in lists.items()}
-            written = [encode_coord(dim, it.variable) for dim, it in labels.items()]
+            written = [encode_coord(dim, it.variable) for dim, it in lists.items()]
             plan = plan._then("interp", coords=written, method=method)
             for given in lists.values():
                 plan = with_coords_of(plan, given)
@@ -147,4 +144,9 @@ def concat(objs: Iterable[Operand], dim: Any) -> Plan:
         raise Invalid("halocline.concat takes a list that begins with a plan or a stored array")
     name = dim if isinstance(dim, str) else getattr(dim, "dims", [getattr(dim, "name", None)])[0]
     joined = first._then("concat", others=[first._operand(it) for it in others], dim=name)
-    return joined if isinstance(dim, str) else joined.assign_coords({name: np.asarray(dim)})
+    return joined if isinstance(dim, str) else joined.assign_coords({name: _index(name, dim)})
+
+
+def _index(dim: str, labels: Any) -> tuple[str, Any, Mapping[str, Any]]:
+    """Labels as the coordinate of a dimension, with any attributes that they have."""
+    return dim, np.asanyarray(labels), getattr(labels, "attrs", {})

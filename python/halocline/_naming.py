@@ -34,7 +34,7 @@ class Naming(Builder):
         """Drops the array's attributes. Its coordinates keep theirs."""
         return self._then("drop_attrs")
 
-    def assign_coords(self, coords: Mapping[str, Any] | None = None, /, **more: Any) -> Plan:
+    def assign_coords(self, coords: Mapping[str, Any] | None = None, **more: Any) -> Plan:
         """Adds or replaces coordinates, as in `lon=sst.lon - 180`. They go with the plan."""
         import xarray as xr  # noqa: PLC0415 - xarray is slow to import.
 

@@ -16,8 +16,16 @@ if TYPE_CHECKING:
 
 def _operator(op: str, reflected: bool = False) -> Callable[[Operators, Operand], Plan]:
     def apply(self: Operators, other: Operand) -> Plan:
-        refused: Any = NotImplemented
-        return self._binary(op, other, reflected) if is_array_like(other) else refused
+        if is_array_like(other):
+            return self._binary(op, other, reflected)
+        if op in ("equal", "not_equal") and other not in (None, ...):
+            # Python would go on to compare identities, and `where` would take that for a mask.
+            raise Invalid(
+                f"cells are numbers, and cannot be compared with {other!r:.40}; use sel, or "
+                'compare a part of the dates, as in coordinate("time.month") == 1'
+            )
+        refused: Plan = NotImplemented
+        return refused
 
     return apply
 

@@ -21,6 +21,8 @@ if TYPE_CHECKING:
     from .plan import Plan
 
 Dims = str | Iterable[str] | EllipsisType | None
+#: The name of an array's own `quantile` while a median, which makes another, is taken.
+EARLIER_QUANTILE = "halocline:earlier quantile"
 
 
 class Reductions(Familiar, ABC):
@@ -88,13 +90,27 @@ class Reductions(Familiar, ABC):
         pool = {"method": method, "window": window, "center": True}
         result = self._reduce("quantile", dim, q=np.ravel(q).tolist(), **pool)
         if skipna is False:
-            is_full = self._mapped(lambda x: x.notnull()).quantile(0, dim, window=window)
+            is_full = self._has_values(window).quantile(0, dim, window=window)
             result = result.where(is_full.drop_vars("quantile"))
         return result if np.ndim(q) else result.isel(quantile=0)
 
     def median(self, dim: Dims = None, *, skipna: bool | None = None) -> Plan:
         """The middle value, or the mean of the middle two."""
-        return narrowed(self.quantile(0.5, dim, skipna=skipna).drop_vars("quantile"), self._dtype)
+        aside = {}
+
+        def make_way(x: Plan) -> Plan:
+            if "quantile" not in (*x.dims, *x._coord_dims):
+                return x
+            aside[EARLIER_QUANTILE] = "quantile"
+            return x.rename(quantile=EARLIER_QUANTILE)
+
+        subject = self._mapped(make_way)
+        if aside and dim is not None and dim is not ...:
+            dim = [EARLIER_QUANTILE if it == "quantile" else it for it in names(dim)]
+        result = subject.quantile(0.5, dim, skipna=skipna).drop_vars("quantile")
+        if aside and EARLIER_QUANTILE in (*result.dims, *result._coord_dims):
+            result = result.rename(aside)
+        return narrowed(result, self._dtype)
 
     def any(self, dim: Dims = None) -> Plan:
         """Whether some cell is not 0. As in NumPy, a missing cell counts as true."""
@@ -103,6 +119,10 @@ class Reductions(Familiar, ABC):
     def all(self, dim: Dims = None) -> Plan:
         """Whether no cell is 0."""
         return self._mapped(lambda x: x != 0).min(dim)
+
+    def _has_values(self, window: int) -> Reductions:
+        """Whether each cell has a value."""
+        return self._mapped(lambda x: x.notnull())
 
     def _fold(self, op: str, dim: Dims, skipna: bool | None, **arguments: object) -> Plan:
         result = self._reduce(op, dim, **arguments)
@@ -143,8 +163,7 @@ class GroupBy(Reductions, Operators):
         skipna: bool | None = None,
     ) -> Plan:
         """A running total that starts again with each group. See `Plan.cumsum`."""
-        dim = dim or self._subject._dims_of(self._by.rpartition(".")[0] or self._by)[0]
-        return self._subject._cumsum(dim, missing, dtype, reverse, skipna, by=self._by)
+        return self._subject._cumsum(dim or self._dim, missing, dtype, reverse, skipna, by=self._by)
 
     def polyfit(self, dim: str, deg: int) -> Fit:
         """A fit for each group. See `Plan.polyfit`."""
@@ -164,6 +183,18 @@ class GroupBy(Reductions, Operators):
     def _reduce(self, op: str, dim: Dims, **arguments: object) -> Plan:
         dims = self._subject.dims if dim is ... else dim
         return self._subject._reduce(op, dims, by=self._by, **arguments)
+
+    @property
+    def _dim(self) -> str:
+        return self._subject._dims_of(self._by.rpartition(".")[0] or self._by)[0]
+
+    def _has_values(self, window: int) -> Reductions:
+        """Whether each cell has a value, and a window that passes neither end."""
+        known = self._subject.notnull()
+        everywhere = known | True
+        for by in {window // 2, -((window - 1) // 2)} - {0}:
+            known = known & everywhere.shift({self._dim: by}, fill_value=False)
+        return GroupBy(known, self._by)
 
     def _mapped(self, function: Callable[[Plan], Plan]) -> GroupBy:
         return GroupBy(function(self._subject), self._by)

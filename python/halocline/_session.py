@@ -158,7 +158,7 @@ def _shared(urls: tuple[str, ...], token: str, timeout: float) -> Session:
 
 def _encode(body: Json, indent: int | None = None) -> bytes:
     def plain(value: object) -> object:
-        if isinstance(value, np.generic):
+        if isinstance(value, np.generic) and value.dtype.kind not in "mM":
             return value.item()
         raise TypeError(f"{value!r} is not a number or text")
 

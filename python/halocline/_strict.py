@@ -80,8 +80,10 @@ def _with_checks(method: Callable[..., Any]) -> Callable[..., Any]:
 
     @wraps(method)
     def checked(self: object, /, *arguments: Any, **named: Any) -> Any:
-        if rest and arguments and types[in_order[0].name] & {"Mapping", "Indexers"}:
-            _check_mapping(method.__name__, arguments[0], named.keys() - by_name.keys())
+        if rest and in_order and types[in_order[0].name] & {"Mapping", "Indexers"}:
+            first = arguments[0] if arguments else named.get(in_order[0].name)
+            first = first if arguments or in_order[0].name in by_name else None
+            _check_mapping(method.__name__, first, named.keys() - by_name.keys())
         given = [check(it, it.name, value) for it, value in zip(in_order, arguments, strict=False)]
         named = {name: check(by_name.get(name, rest), name, it) for name, it in named.items()}
         return method(self, *given, *arguments[len(given) :], **named)

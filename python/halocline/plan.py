@@ -15,7 +15,7 @@ from numpy.typing import DTypeLike, NDArray
 
 from . import _blocks, _graph, _html, _read, _select
 from ._builder import Operand
-from ._conversion import check_not_for_xarray, check_small
+from ._conversion import NumpyFunctions, check_not_for_xarray, check_small
 from ._elementwise import Elementwise
 from ._explain import Explanation
 from ._export import export_here
@@ -153,7 +153,7 @@ class Plan(Indexing, Moving, Lines, Naming, Elementwise, Scans, Windows, Integra
             ):
                 return GroupBy(self.assign_coords({name: group}), name)
         groups = group if isinstance(group, list) else [group]
-        return _blocks.binned(self, [_blocks.by_labels(self, it) for it in groups])
+        return _blocks.grouped(self, [_blocks.by_labels(self, it) for it in groups])
 
     def groupby_bins(
         self,
@@ -169,19 +169,18 @@ class Plan(Indexing, Moving, Lines, Naming, Elementwise, Scans, Windows, Integra
         A bin's label is its middle, unless `labels` are given.
         """
         closed = "left" if not right else "right_and_lowest" if include_lowest else "right"
-        return _blocks.binned(self, [_blocks.by_edges(self, group, bins, closed, "_bins", labels)])
+        return _blocks.grouped(self, [_blocks.by_edges(self, group, bins, closed, "_bins", labels)])
 
     def coarsen(
         self,
         dim: Mapping[str, int] | None = None,
-        /,
         boundary: Literal["exact", "trim", "pad"] = "exact",
         **more: int,
     ) -> _blocks.Parts:
         """Groups cells in blocks, as in `coarsen(lat=4, lon=4).mean()`."""
         return _blocks.coarsened(self, {**(dim or {}), **more}, boundary)
 
-    def resample(self, indexer: Mapping[str, str] | None = None, /, **more: str) -> GroupBy:
+    def resample(self, indexer: Mapping[str, str] | None = None, **more: str) -> GroupBy:
         """Groups cells by period, as in `resample(time="MS").mean()`.
 
         A period is as in pandas: `YS`, `QS-DEC`, `3MS`, `YE`, `QE`, `ME`, `7D`, `6h` and the like.
@@ -334,6 +333,8 @@ class Plan(Indexing, Moving, Lines, Naming, Elementwise, Scans, Windows, Integra
             check_not_for_xarray()
         check_small(self.nbytes)
         return np.asarray(self.read(), dtype)
+
+    __array_function__ = NumpyFunctions()
 
     def __dask_tokenize__(self) -> object:
         # Dask takes the cells later, on a worker, where nothing shows that xarray asked for them.

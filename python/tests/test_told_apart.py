@@ -196,3 +196,20 @@ def test_an_export_keeps_the_permissions_of_what_it_replaces(
     os.chown(path, -1, group)
     site.cluster.run("export", name, path, "--overwrite")
     assert (path.stat().st_mode & 0o777, path.stat().st_gid) == (mode, group)
+
+
+def test_a_series_takes_the_same_times_in_other_units(site: Importer) -> None:
+    def member(number: int, times: list[float], units: str) -> xr.Dataset:
+        return day(number).assign_coords(x=("x", times, {"units": units}))
+
+    for origin in ["", " since 2000-01-01"]:
+        days, hours = member(0, [1, 2], f"days{origin}"), member(1, [24, 48], f"hours{origin}")
+        assert site.load(f"{saved(site, days, hours)[0].parent}/*.nc").shape == (2, 2)
+        other = saved(site, days, hours, member(2, [1, 2], f"hours{origin}"))
+        assert "has other values" in site.refusal(f"{other[0].parent}/*.nc")
+
+
+def test_cells_that_count_from_the_year_1_differ_by_calendar(site: Importer) -> None:
+    calendars = enumerate(["standard", "proleptic_gregorian"])
+    files = [day(number, units="days since 0001-01-01", calendar=it) for number, it in calendars]
+    assert_never_joined(site, saved(site, *files), "calendar is")

@@ -20,13 +20,14 @@ mod series;
 mod write;
 
 pub use cf::{
-    DateParts, Frequency, Meaning, Ticks, chain, dates, duration, is_time, label, measurable,
-    positions, same_but_for_nanoseconds, time_step,
+    DateParts, Frequency, Meaning, NOT_A_TIME, Scale, Sense, Ticks, as_written, chain, counts_time,
+    dates, duration, is_time, label, measurable, positions, same_but_for_nanoseconds, time_step,
+    without_gaps,
 };
 pub use grid::default_chunks;
 pub use integrity::ExportedGrid;
 pub use integrity::{FileSums, records::of as records};
-pub use locate::locate;
+pub use locate::{locate, locate_all};
 pub use numbers::{cast, common_type};
 pub use read::{Contents, Listed, Wanted};
 pub use series::room::INCOMPLETE;

@@ -21,9 +21,8 @@ mod value;
 
 use std::sync::Arc;
 
-use halocline_core::{
-    Fold, Formula, Labels, Layout, Operand, Region, Result, Schema, Step, ensure, limits,
-};
+use halocline_core::{Formula, Labels, Layout, Region, Result, Schema, Step, ensure, limits};
+use halocline_formats::Sense;
 pub use lower::coord_hash;
 pub use stages::Explained;
 pub use text::describe;
@@ -98,23 +97,15 @@ pub fn check_size(steps: &[Step], sources: usize) -> Result<()> {
 
 /// Whether these steps read or change coordinates or attributes.
 pub fn needs_labels(steps: &[Step]) -> bool {
-    let is_number = |operand: &Operand| matches!(operand, Operand::Literal(_));
     !steps.iter().all(|step| match step {
-        Step::Cumsum { reset, by, .. } => reset.is_none() && by.is_none(),
-        Step::Rolling(rolling) => rolling.fold != Fold::Count,
-        Step::Add(with) | Step::Subtract(with) | Step::Multiply(with) | Step::Divide(with) => {
-            is_number(&with.other) && with.by.is_none()
-        }
+        // The others change the attributes of cells that are times.
+        _ if lower::kept_by(step) < Sense::Digits => false,
         Step::Isel { .. }
         | Step::Cummax { .. }
         | Step::Cummin { .. }
         | Step::Ffill { .. }
         | Step::Bfill { .. }
-        | Step::Smooth { .. }
-        | Step::RollingVar(_)
-        | Step::RollingStd(_)
-        | Step::Stencil(_)
-        | Step::Diff { .. }
+        | Step::Rolling(_)
         | Step::Astype { .. } => true,
         _ => false,
     })

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{Operand, WrittenCoord, one};
-use crate::{Closed, Fold, QuantileMethod};
+use crate::{Closed, Fold, Label, Method, QuantileMethod};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -20,10 +20,18 @@ pub struct Apply {
     pub position: Option<usize>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct Take {
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub indices: BTreeMap<String, Vec<i64>>,
+    /// Lists that are found as `sel` finds one label.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub labels: BTreeMap<String, Vec<Label>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub method: Option<Method>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tolerance: Option<Label>,
     /// The one dimension that replaces theirs, if the lists are read side by side.
     pub points: Option<String>,
 }

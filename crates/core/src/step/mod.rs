@@ -193,6 +193,7 @@ pub enum Step {
     Coordinate {
         name: String,
     },
+    Positions {},
     Size {
         dim: String,
     },

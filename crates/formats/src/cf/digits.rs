@@ -38,6 +38,21 @@ pub fn measurable(coord: &Coord) -> Result<Coord> {
     Ok(Coord { values: CoordValues::Numbers(DType::Float64, places.into()), ..coord.clone() })
 }
 
+/// Undoes [`measurable`] for one number of a coordinate.
+pub fn as_written(coord: &Coord) -> impl Fn(f64) -> f64 + use<> {
+    let (layout, calendar) = (text(&coord.attrs, "units").and_then(layout), calendar(coord).ok());
+    move |place| {
+        let count = place.floor() as i64;
+        let digits = match layout.as_deref() {
+            None => return place,
+            Some("yyyymm") => Some((count - 1) / 12 * 100 + (count - 1) % 12 + 1),
+            Some(_) => (calendar.and_then(|it| it.date(count)))
+                .map(|(year, month, day)| year * 10_000 + month * 100 + day),
+        };
+        digits.map_or(f64::NAN, |digits| digits as f64 + (place - place.floor()))
+    }
+}
+
 /// Whether a coordinate's units say that it holds such dates.
 pub fn has_digit_dates(coord: &Coord) -> bool {
     text(&coord.attrs, "units").and_then(layout).is_some()

@@ -179,7 +179,7 @@ fn marked(mut joined: Coord, parts: &[&Coord]) -> Coord {
 }
 
 /// Instants as a coordinate: in the units of `like` if they are exact there, or else in finer ones.
-fn express(instants: &[Option<i128>], like: &Coord) -> Result<Coord> {
+pub(super) fn express(instants: &[Option<i128>], like: &Coord) -> Result<Coord> {
     let given = units(like).0.unwrap_or_default();
     let since = given.to_ascii_lowercase().find(" since ").map_or("", |at| &given[at..]);
     let finer = FINER_UNITS.map(|unit| (format!("{unit}{since}"), 1));

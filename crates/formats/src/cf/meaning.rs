@@ -7,7 +7,7 @@ use regex::{Captures, Regex};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::{Calendar, Mappings, TimeUnits, counts_time, text, units::same_unit};
+use super::{Calendar, Mappings, TimeUnits, counts_time, text, time::DAY, units::same_unit};
 use crate::exact;
 
 /// How a refusal ends, if the labels may be what is wrong.
@@ -210,7 +210,8 @@ impl Meaning {
             let agree = match self.clock().zip(other.clock()) {
                 Some((own, due)) => {
                     ensure!(
-                        own.calendar == due.calendar,
+                        own.calendar == due.calendar
+                            && (own.ticks == due.ticks || self.units != other.units),
                         Invalid,
                         "calendar is {mine}, not {theirs}; convert it first"
                     );
@@ -232,17 +233,19 @@ impl Meaning {
 
     fn clock(&self) -> Option<Clock> {
         let calendar = self.calendar.as_deref().unwrap_or("standard").parse().ok()?;
-        // These two have had the same dates since 1582, and writers use either name.
-        let calendar = if calendar == Calendar::Gregorian { Calendar::Standard } else { calendar };
         let units = TimeUnits::parse(self.units.as_deref()?, calendar).ok()?;
-        Some(Clock { calendar, ticks: [0, 1].map(|tick| units.instant(tick, 0.0)) })
+        let epoch = i128::from(calendar.new_year(1970)) * DAY;
+        // These two have had the same dates since 1582, and writers use either name. An origin
+        // before then is another day in each.
+        let calendar = if calendar == Calendar::Gregorian { Calendar::Standard } else { calendar };
+        Some(Clock { calendar, ticks: [0, 1].map(|tick| units.instant(tick, 0.0) - epoch) })
     }
 }
 
 /// Units that count time from an origin.
 struct Clock {
     calendar: Calendar,
-    /// The instants of 0 and of 1.
+    /// The instants of 0 and of 1, from 1970.
     ticks: [i128; 2],
 }
 

@@ -1,16 +1,18 @@
 //! Selection by label, as xarray's `sel` does it.
 
 mod bound;
+mod lists;
 mod longitude;
 mod scale;
 
 use std::{cmp::Ordering, ops::Range};
 
 use halocline_core::{
-    Coord, CoordValues, Label, LabelRange, Labels, Lookup, Method, Pick, Result, Schema, ensure,
-    error,
+    Coord, CoordValues, Error, Label, LabelRange, Labels, Lookup, Method, Pick, Result, Schema,
+    ensure, error,
 };
 
+pub use self::lists::locate_all;
 use self::{
     bound::{Bound, Number},
     longitude::{ACROSS_THE_ENDS, Longitudes},
@@ -29,8 +31,7 @@ pub fn locate(
 ) -> Result<Pick<u64, Range<u64>>> {
     let axis = schema.axis(dim)?;
     let coord = labels.coords.iter().find(|coord| coord.name == dim && coord.dims == [dim]);
-    let coord = coord
-        .ok_or_else(|| error!(Invalid, "dimension {dim:?} has no coordinate; select by index"))?;
+    let coord = coord.ok_or_else(|| unlabelled(dim))?;
     match find(coord, lookup) {
         Ok(Pick::One(index)) => Ok(Pick::One(index as u64)),
         Ok(Pick::Range(found)) => Ok(Pick::Range(found.start as u64..found.end as u64)),
@@ -43,6 +44,10 @@ pub fn locate(
             Err(error!(Invalid, "cannot select on {dim:?}{extent}: {cause}"))
         }
     }
+}
+
+fn unlabelled(dim: &str) -> Error {
+    error!(Invalid, "dimension {dim:?} has no coordinate; select by index")
 }
 
 fn find(coord: &Coord, Lookup { pick, method, tolerance }: Lookup) -> Result<Found> {
@@ -63,25 +68,40 @@ fn find(coord: &Coord, Lookup { pick, method, tolerance }: Lookup) -> Result<Fou
         Pick::Range(range) => return among_numbers(&scale, longitudes, range).map(Pick::Range),
         Pick::One(label) => label,
     };
-    scale.check_not_dates(&[label])?;
-    let bound = scale.bound(label)?;
-    if let Some((longitudes, degrees)) = longitudes.zip(bound.float()) {
-        longitudes.check_label(degrees)?;
-    }
+    let bound = one_place(&scale, longitudes.as_ref(), label)?;
     let Some(method) = method else {
         return match exactly(values, &bound, label, "; method nearest takes the closest")? {
             Pick::One(only) if scale.is_period(&bound) => Ok(Pick::Range(only..only + 1)),
             found => Ok(found),
         };
     };
-    let bound = bound.start();
-    let index = approach(values, &bound, method)?
+    settle((values, direction(values)?), (&bound.start(), label), method, tolerance).map(Pick::One)
+}
+
+/// Where a label lies that is no end of a range.
+fn one_place(scale: &Scale, longitudes: Option<&Longitudes>, label: &Label) -> Result<Bound> {
+    scale.check_not_dates(&[label])?;
+    let bound = scale.bound(label)?;
+    if let Some((longitudes, degrees)) = longitudes.zip(bound.float()) {
+        longitudes.check_label(degrees)?;
+    }
+    Ok(bound)
+}
+
+/// The index that a method takes for a label.
+fn settle(
+    (values, descends): (&[Number], bool),
+    (bound, label): (&Bound, &Label),
+    method: Method,
+    tolerance: Option<&Label>,
+) -> Result<usize> {
+    let index = approach(values, descends, bound, method)
         .ok_or_else(|| error!(Invalid, "{} lies past the coordinate's end", text(label)))?;
     if let Some(tolerance) = tolerance {
         let is_close = bound.distance(&values[index]) <= bound.tolerance(tolerance)?;
         ensure!(is_close, Invalid, "no label is within {} of {}", text(tolerance), text(label));
     }
-    Ok(Pick::One(index))
+    Ok(index)
 }
 
 /// Something that a coordinate's values come before, within or after.
@@ -102,23 +122,28 @@ fn exactly<T>(values: &[T], end: &impl End<T>, label: &Label, advice: &str) -> R
     Ok(if first == last { Pick::One(first) } else { Pick::Range(first..last + 1) })
 }
 
-/// The value that a method settles for, if there is one on the side where it looks.
-fn approach(values: &[Number], bound: &Bound, method: Method) -> Result<Option<usize>> {
+/// Whether a coordinate descends. It must do that or ascend, and repeat no label.
+fn direction(values: &[Number]) -> Result<bool> {
     let descends = descends(values)?;
     let is_repeated = values.windows(2).any(|pair| pair[0] == pair[1]);
     ensure!(!is_repeated, Invalid, "the coordinate repeats a label; select by index");
+    Ok(descends)
+}
+
+/// The value that a method settles for, if there is one on the side where it looks.
+fn approach(values: &[Number], descends: bool, bound: &Bound, method: Method) -> Option<usize> {
     let count = |passed| passed_by(values, bound, descends, passed);
     let before = count(Ordering::is_le).checked_sub(1);
     let after = Some(count(Ordering::is_lt)).filter(|&index| index < values.len());
     let distance = |index: &usize| bound.distance(&values[*index]);
-    Ok(match method {
+    match method {
         Method::Pad => before,
         Method::Backfill => after,
         Method::Nearest => {
             let greater_first = if descends { [before, after] } else { [after, before] };
             greater_first.into_iter().flatten().min_by(|a, b| distance(a).total_cmp(&distance(b)))
         }
-    })
+    }
 }
 
 /// Refuses a coordinate that neither ascends nor descends.
@@ -167,7 +192,7 @@ fn among_numbers(
         );
         longitudes.check_range(west, east)?;
     }
-    between(&scale.values, range, |label| scale.bound(label))
+    between(&scale.values, range, |label| scale.end(label))
 }
 
 /// The values between two ends, in a coordinate that ascends or descends.
@@ -209,7 +234,7 @@ fn among_names(names: &[String], range: &LabelRange) -> Result<Range<usize>> {
     }
     let position = |label: &Label| match exactly(names, &text(label), label, "")? {
         Pick::One(index) => Ok(index..index + 1),
-        Pick::Range(run) => Ok::<_, halocline_core::Error>(run),
+        Pick::Range(run) => Ok::<_, Error>(run),
     };
     let first = range.start.as_ref().map(position).transpose()?.map_or(0, |run| run.start);
     let last =

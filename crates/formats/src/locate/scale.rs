@@ -74,6 +74,18 @@ impl<'a> Scale<'a> {
         number.ok_or_else(|| error!(Invalid, "{typed:?} is not a number"))
     }
 
+    /// Where an end of a range lies. As a date does, `2D` covers all of its last unit.
+    pub fn end(&self, label: &Label) -> Result<Bound> {
+        let (mut bound, typed) = (self.bound(label)?, text(label));
+        let unit = typed.trim_start_matches(|it: char| it.is_ascii_digit() || "+- ".contains(it));
+        if let (Err(_), Bound::Time { last, .. }) = (&self.timeline, &mut bound)
+            && unit.starts_with(char::is_alphabetic)
+        {
+            *last += cf::duration(&format!("1{unit}")).map_or(0, |length| length - 1);
+        }
+        Ok(bound)
+    }
+
     /// Whether xarray takes a date for a period, and so keeps the dimension even for one match.
     pub fn is_period(&self, bound: &Bound) -> bool {
         match (&self.timeline, bound) {

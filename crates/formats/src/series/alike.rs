@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Header, agree, lacking, order::misfit};
 use crate::{
-    cf::{self, ASSUME_SAME, Meaning},
+    cf::{self, ASSUME_SAME, Meaning, Ticks},
     exact,
     numbers::{cast, cells},
 };
@@ -25,6 +25,8 @@ pub struct GridCoord {
     rounded: Option<Digest>,
     /// The same with no rounding at all, if they are whole numbers.
     exact: Option<Digest>,
+    /// The same of the times that they stand for, whatever their units.
+    instants: Option<Digest>,
     is_float32: bool,
     meaning: Meaning,
 }
@@ -54,19 +56,40 @@ impl GridCoord {
             hash,
             rounded,
             exact,
+            instants: instants(coord),
             is_float32,
             meaning: Meaning::of_coord(coord),
         }
+    }
+
+    fn has_times_of(&self, other: &Self) -> bool {
+        self.instants.is_some() && self.instants == other.instants
+    }
+
+    fn has_other_times(&self, other: &Self) -> bool {
+        self.instants.zip(other.instants).is_some_and(|(own, other)| own != other)
     }
 
     /// A latitude of 50.1 is the same in a float32 file and in a float64 one.
     fn agrees(&self, other: &Self) -> bool {
         let is_rounded = (self.is_float32 || other.is_float32) && self.rounded.is_some();
         match self.exact.zip(other.exact) {
+            _ if self.has_times_of(other) => true,
             Some((own, due)) => own == due && self.hash == other.hash,
             None => self.hash == other.hash || is_rounded && self.rounded == other.rounded,
         }
     }
+}
+
+fn instants(coord: &Coord) -> Option<Digest> {
+    if let Some(Ticks { calendar, unit, counts, .. }) = Ticks::of(coord) {
+        // Dates that have nanoseconds are alike in each calendar that has them.
+        let calendar = (unit != "nanoseconds").then_some(calendar);
+        return Some(Digest::of_value(&(&coord.dims, calendar, counts)));
+    }
+    let is_duration = cf::counts_time(coord) && !cf::is_time(&coord.attrs);
+    let lengths = is_duration.then(|| cf::positions(coord, coord))?.ok()?;
+    Some(Digest::of_value(&(&coord.dims, lengths)))
 }
 
 /// Refuses files that measure different things, unless the user vouches for them, and files on
@@ -86,7 +109,7 @@ pub fn check(headers: &[Header], dim: &str, assume_same: bool) -> Result<()> {
     for header in headers {
         for (&name, &(due, file)) in &grid {
             let cause = match header.grid.iter().find(|own| own.name == *name) {
-                Some(own) if !own.agrees(due) => {
+                Some(own) if !own.agrees(due) || !assume_same && own.has_other_times(due) => {
                     error!(Invalid, "its coordinate {name:?} has other values")
                 }
                 None if !assume_same => error!(
@@ -150,7 +173,8 @@ fn check_meanings(headers: &[Header]) -> Result<()> {
         for (name, meaning) in coord_meanings(header) {
             let earlier = coords.entry(name).or_default();
             if earlier.iter().all(|(seen, _)| *seen != meaning) {
-                for (seen, file) in earlier.iter() {
+                for (seen, file) in earlier.iter().filter(|it| !has_same_times(header, it.1, name))
+                {
                     meaning.check_coord(name, seen).map_err(misfit(header, file))?;
                 }
                 if earlier.len() < DESCRIPTIONS {
@@ -160,6 +184,11 @@ fn check_meanings(headers: &[Header]) -> Result<()> {
         }
     }
     Ok(())
+}
+
+fn has_same_times(a: &Header, b: &Header, name: &str) -> bool {
+    let [a, b] = [a, b].map(|file| file.grid.iter().find(|it| it.name == name));
+    a.zip(b).is_some_and(|(a, b)| a.has_times_of(b))
 }
 
 /// The name and the meaning of each of a file's coordinates.

@@ -12,13 +12,12 @@ use halocline_core::{
     Attrs, Coord, CoordValues, DType, Labels, Region, Result, Schema, attrs_bytes, drop_ranges,
     ensure, error,
 };
-use halocline_formats::{Meaning, is_time, label, positions, same_but_for_nanoseconds};
+use halocline_formats::{
+    Meaning, NOT_A_TIME, Scale, Sense, counts_time, label, positions, same_but_for_nanoseconds,
+};
 
 pub use self::moved::{exact_floats, float_type};
 use crate::{Source, types::Weak};
-
-/// The attributes that make numbers dates.
-const CLOCK: [&str; 2] = ["units", "calendar"];
 
 /// A value's labels.
 #[derive(Clone, Default)]
@@ -260,34 +259,30 @@ impl Described {
 
     /// For a result that is a truth or a count.
     pub fn drop_units(&mut self) {
+        self.keep_only(Sense::Quantity);
         Arc::make_mut(&mut self.attrs).shift_remove("units");
     }
 
-    /// For a result that is no date, even if its operands' cells are.
-    pub fn drop_clock(&mut self) {
-        if is_time(&self.attrs) {
-            Arc::make_mut(&mut self.attrs).retain(|name, _| !CLOCK.contains(&name.as_str()));
+    /// What its cells' numbers mean.
+    pub fn scale(&self) -> Scale {
+        Scale::of(&self.attrs)
+    }
+
+    /// Makes its cells plain numbers, if they are times of a kind that comes after this one.
+    pub fn keep_only(&mut self, kept: Sense) {
+        if self.scale().sense() > kept {
+            Scale::forget_time(Arc::make_mut(&mut self.attrs));
         }
     }
 
-    /// Refuses arrays whose cells are dates, unless a number means the same date in each.
+    /// Refuses arrays whose cells are times, unless a number means the same time in each.
     pub fn check_clocks<'a>(arrays: impl Iterator<Item = &'a Self>) -> Result<()> {
-        let mut clocks = arrays.filter(|it| is_time(&it.attrs)).map(|it| {
-            let mut attrs = (*it.attrs).clone();
-            attrs.retain(|name, _| CLOCK.contains(&name.as_str()));
-            let values = CoordValues::Numbers(DType::Int8, vec![0, 1].into());
-            let ticks = Coord { name: "tick".into(), dims: vec!["tick".into()], values, attrs };
-            View::new(ticks, Region::of_shape(&[2]))
-        });
-        let Some(first) = clocks.next() else { return Ok(()) };
-        let Some(other) = clocks.find(|it| first.check_equal(it).is_err()) else { return Ok(()) };
-        let [a, b] = [first, other]
-            .map(|it| Vec::from_iter(it.coord.attrs.values().map(ToString::to_string)).join(", "));
-        Err(error!(
-            Invalid,
-            "the arrays count dates differently: {a} in one and {b} in the other; convert one, and \
-             give it the other's units with assign_attrs"
-        ))
+        let mut firsts = BTreeMap::<Sense, Scale>::new();
+        for scale in arrays.map(Self::scale) {
+            firsts.values().try_for_each(|first| first.check_same_times(&scale))?;
+            firsts.entry(scale.sense()).or_insert(scale);
+        }
+        Ok(())
     }
 
     /// Takes the attributes of another operand, and drops those on which the two disagree.
@@ -338,12 +333,16 @@ impl Described {
     }
 }
 
-/// A coordinate's numbers.
+/// A coordinate's numbers. A time that is missing is NaN.
 pub fn numbers(coord: &Coord) -> Result<impl Iterator<Item = Weak>> {
     let CoordValues::Numbers(dtype, bytes) = &coord.values else {
         return Err(error!(Invalid, "coordinate {:?} is text, not numbers", coord.name));
     };
-    Ok(bytes.chunks_exact(dtype.size()).map(|cell| Weak::of_cell(*dtype, cell)))
+    let has_marks = *dtype == DType::Int64 && counts_time(coord);
+    Ok(bytes.chunks_exact(dtype.size()).map(move |cell| {
+        let is_missing = has_marks && cell == NOT_A_TIME.to_le_bytes();
+        if is_missing { Weak::MISSING } else { Weak::of_cell(*dtype, cell) }
+    }))
 }
 
 /// The values at these places.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use halocline_core::{
     Coord, CoordValues, DType, Region, Result, drop_ranges, ensure, error, limits,
 };
-use halocline_formats::{Meaning, is_time, positions, time_step};
+use halocline_formats::{Scale, Sense, as_written, measurable};
 
 use super::{Described, View, numbers};
 use crate::{
@@ -89,10 +89,7 @@ impl Described {
             let is_plain =
                 matches!(view.coord.values, CoordValues::Numbers(it, _) if it != DType::Bool);
             let is_along = dims.iter().any(|dim| view.axis(dim).is_some());
-            is_plain
-                && is_along
-                && !is_time(&view.coord.attrs)
-                && !dims.contains(&&*view.coord.name)
+            is_plain && is_along && !has_dates(&view.coord) && !dims.contains(&&*view.coord.name)
         });
         labels
     }
@@ -161,7 +158,8 @@ impl Described {
         for view in &mut self.coords {
             let Some(axis) = view.axis(dim) else { continue };
             let (mut coord, old) = view.opened();
-            let cells = Vec::from_iter(numbers(&coord)?.map(Weak::float));
+            let cells = Vec::from_iter(numbers(&measurable(&coord)?)?.map(Weak::float));
+            let label = as_written(&coord);
             let (len, stride) = (old.len(axis), old.cells_over(axis + 1..old.rank()));
             let new = old.with(axis, 0..len.div_ceil(window));
             let mean = |mut point: Vec<u64>| {
@@ -169,7 +167,7 @@ impl Described {
                 let (first, count) = (old.place(&point), window.min(len - point[axis]));
                 let block = (0..count).map(|x| cells[(first + x * stride) as usize]);
                 let known = block.filter(|label| !label.is_nan());
-                Weak::Float(known.clone().sum::<f64>() / known.count() as f64)
+                Weak::Float(label(known.clone().sum::<f64>() / known.count() as f64))
             };
             coord.values = written(float_type(&coord), new.points().map(mean));
             *view = View::new(coord, new);
@@ -211,9 +209,9 @@ impl Described {
                 pieces.push(coord);
             }
             let refuse = |cause| error!(Invalid, "cannot join the coordinate {name:?}: {cause}");
-            labels
-                .coords
-                .push(View::new(join(&pieces).map_err(refuse)?, whole).transposed(&first.dims));
+            labels.coords.push(
+                View::new(Scale::join(&pieces).map_err(refuse)?, whole).transposed(&first.dims),
+            );
         }
         Ok(labels)
     }
@@ -228,7 +226,7 @@ fn check_bytes(bytes: u64) -> Result<()> {
 /// The type of floats that are made from a coordinate. float32 would round a time by minutes.
 pub fn float_type(coord: &Coord) -> DType {
     match coord.values {
-        CoordValues::Numbers(DType::Float32, _) if !is_time(&coord.attrs) => DType::Float32,
+        CoordValues::Numbers(DType::Float32, _) if !has_dates(coord) => DType::Float32,
         _ => DType::Float64,
     }
 }
@@ -241,41 +239,6 @@ pub fn exact_floats(coord: &Coord) -> Result<Vec<f64>> {
     Ok(numbers(coord)?.map(Weak::float).collect())
 }
 
-fn join(pieces: &[Coord]) -> Result<Coord> {
-    let (first, mut texts, mut dtype) = (&pieces[0], Vec::new(), None);
-    for piece in pieces {
-        Meaning::of_joined(piece)
-            .check_scale(&Meaning::of_joined(first))
-            .map_err(|cause| error!(Invalid, "a later array's {cause}"))?;
-        match &piece.values {
-            CoordValues::Text(names) => texts.extend_from_slice(names),
-            CoordValues::Numbers(own, _) => {
-                dtype = Some(types::common(dtype.unwrap_or(*own), *own))
-            }
-        }
-    }
-    let Some(dtype) = dtype else {
-        return Ok(Coord { values: CoordValues::Text(texts), ..first.clone() });
-    };
-    let scale = |coord: &Coord| ["units", "calendar"].map(|name| coord.attrs.get(name).cloned());
-    let steps = pieces.iter().map(|piece| Ok(time_step(piece)?.map(|step| (step, piece))));
-    let finest = steps.collect::<Result<Vec<_>>>()?.into_iter().flatten().min_by_key(|it| it.0);
-    let mut cells = Vec::new();
-    let Some((step, like)) = finest.filter(|_| pieces.iter().any(|it| scale(it) != scale(first)))
-    else {
-        pieces.iter().try_for_each(|piece| numbers(piece).map(|it| cells.extend(it)))?;
-        return Ok(Coord { values: written(dtype, cells), ..first.clone() });
-    };
-    // Times are counted in the finest of their units.
-    let origin = Coord { values: written(DType::Int64, [Weak::Integer(0)]), ..like.clone() };
-    let start = positions(&origin, like)?[0].0;
-    for piece in pieces {
-        cells.extend(positions(piece, like)?.into_iter().map(|(at, _)| match at - start {
-            since if since % step == 0 => Weak::Integer(since / step),
-            since => Weak::Float(since as f64 / step as f64),
-        }));
-    }
-    let is_whole = cells.iter().all(|cell| cell.cell(DType::Int64).is_some());
-    let dtype = if is_whole { DType::Int64 } else { DType::Float64 };
-    Ok(Coord { values: written(dtype, cells), ..origin })
+fn has_dates(coord: &Coord) -> bool {
+    Scale::of(&coord.attrs).sense() >= Sense::Date
 }

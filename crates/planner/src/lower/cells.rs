@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 
 use halocline_core::{Binary, DType, Function, Operand, Result, ensure};
-use halocline_formats::is_time;
+use halocline_formats::Sense;
 
 use super::{
     Lowering,
@@ -11,6 +11,7 @@ use super::{
     functions::{BinaryOp, compares},
 };
 use crate::{
+    labels::Described,
     types::{self, Weak},
     value::Value,
 };
@@ -36,12 +37,18 @@ impl Lowering<'_> {
             Some(array) if with.reflected => value.labels.attrs = array.labels.attrs.clone(),
             _ => {}
         }
-        let are_dates = is_time(&own_labels.attrs)
-            && argument.array().is_some_and(|it| is_time(&it.labels.attrs));
-        match op.function {
-            Function::Add | Function::Subtract if !are_dates => {}
-            Function::Minimum | Function::Maximum => {}
-            _ => value.labels.drop_clock(),
+        if matches!(op.function, Function::Add | Function::Subtract) {
+            let theirs = argument.array().map_or_else(Described::default, |it| it.labels.clone());
+            let [left, right] =
+                if with.reflected { [&theirs, &own_labels] } else { [&own_labels, &theirs] }
+                    .map(Described::scale);
+            left.check_same_step(&right)?;
+            // A date plus or minus anything else is a date.
+            let sign = if op.function == Function::Add { 1 } else { -1 };
+            let [left, right] = [left, right].map(|it| i32::from(it.sense() >= Sense::Date));
+            if left + sign * right != 1 {
+                value.labels.keep_only(Sense::Duration);
+            }
         }
         if compares(op.function) {
             value.labels.drop_units();

@@ -2,8 +2,12 @@
 
 use std::sync::Arc;
 
-use halocline_core::{Attrs, Coord, CoordValues, DType, Result, error};
-use halocline_formats::{dates, is_time, measurable, positions, time_step};
+use halocline_core::{
+    Action, Attrs, Coord, CoordValues, DType, Function, Gather, Result, Table, error,
+};
+use halocline_formats::{
+    Scale, Sense, counts_time, dates, is_time, measurable, positions, time_step, without_gaps,
+};
 
 use super::{Lowering, regrid::Axis};
 use crate::{
@@ -42,6 +46,9 @@ impl Lowering<'_> {
                     attrs.extend(
                         coord.attrs.get("calendar").map(|it| ("calendar".into(), it.clone())),
                     );
+                } else {
+                    attrs.insert("units".into(), "nanoseconds".into());
+                    attrs.insert("dtype".into(), "timedelta64[ns]".into());
                 }
                 (DType::Float64, float_bytes(since_epoch(&coord)?), attrs)
             }
@@ -54,6 +61,40 @@ impl Lowering<'_> {
         let result = self.regrid(value, vec![axis], labels)?;
         let operator = result.frame(&mut self.graph).line(0, cells, dtype)?;
         Ok(result.with(&self.graph, operator))
+    }
+
+    /// Cells that are times, as [`since_epoch`] measures a coordinate. Others stay as they are.
+    pub(super) fn positions(&mut self, value: Value) -> Result<Value> {
+        let (scale, mut frame) = (value.labels.scale(), value.frame(&mut self.graph));
+        let operator = match (scale.sense(), frame.graph.operators[value.operator].action.clone()) {
+            (Sense::Quantity, _) => return Ok(value),
+            (
+                Sense::Digits,
+                Action::Gather(Gather { table: Table::Constant(all, cells), indices }),
+            ) => {
+                let digits = scale.with_values(CoordValues::Numbers(value.schema.dtype, cells));
+                let table = Table::Constant(all, float_bytes(since_epoch(&digits)?));
+                frame.add(Action::Gather(Gather { table, indices }), &[], DType::Float64)?
+            }
+            (Sense::Digits, _) => {
+                return Err(error!(
+                    Invalid,
+                    "computed dates that are written as digits cannot be measured; give them as a \
+                     DataArray, or give the coordinate units like \"days since 2000-01-01\""
+                ));
+            }
+            (Sense::Duration | Sense::Date, _) => {
+                let origin = scale.with_values(CoordValues::Numbers(DType::Int8, vec![0].into()));
+                let (origin, step) = (since_epoch(&origin)?[0], scale.step().unwrap_or(1) as f64);
+                let mut cells = frame.cast(value.operator, DType::Float64)?;
+                for (function, number) in [(Function::Multiply, step), (Function::Add, origin)] {
+                    let number = frame.number(Weak::Float(number), DType::Float64)?;
+                    cells = frame.map(function, &[cells, number])?;
+                }
+                cells
+            }
+        };
+        Ok(value.with(&self.graph, operator))
     }
 }
 
@@ -101,19 +142,38 @@ pub fn index_of(value: &Value, dim: &str) -> Result<Coord> {
     value.labels.index(dim).map_or_else(|| counting(dim, len), Ok)
 }
 
-/// A coordinate's numbers. Times are in nanoseconds from the first of `like`.
+/// The numbers of labels that the scale of `like` has [admitted](Scale::admit), such that differences
+/// are distances. Times are in nanoseconds from the first of `like`, and a missing one is NaN.
 pub fn measured(coord: &Coord, like: &Coord) -> Result<Vec<f64>> {
     let measure = || {
-        if time_step(like)?.is_none() && time_step(coord)?.is_none() {
-            return Ok(numbers(&measurable(coord)?)?.map(Weak::float).collect());
+        let is_converted = counts_time(like) && coord.attrs.get("units") != like.attrs.get("units");
+        match time_step(like)? {
+            None if is_converted => counted_as(coord, &Scale::of(&like.attrs)),
+            None => Ok(numbers(&measurable(coord)?)?.map(Weak::float).collect()),
+            Some(_) => since(coord, like, positions(like, like)?[0].0),
         }
-        time_step(like)?.and(time_step(coord)?).ok_or(error!(Invalid, "only one has times"))?;
-        let origin = positions(like, like)?[0].0;
-        Ok(positions(coord, like)?.into_iter().map(|(at, _)| (at - origin) as f64).collect())
     };
     measure().map_err(|cause: halocline_core::Error| {
         error!(Invalid, "cannot measure along {:?}: {cause}", like.name)
     })
+}
+
+/// Times, as numbers on a scale that counts time.
+pub fn counted_as(times: &Coord, scale: &Scale) -> Result<Vec<f64>> {
+    let ticks = scale.with_values(CoordValues::Numbers(DType::Int8, vec![0, 1].into()));
+    let places = positions(&ticks, &ticks)?;
+    let (origin, step) = (places[0].0, (places[1].0 - places[0].0) as f64);
+    Ok(since(times, &ticks, origin)?.into_iter().map(|it| it / step).collect())
+}
+
+/// The nanoseconds to some times from an instant in the calendar of `like`.
+fn since(times: &Coord, like: &Coord, origin: i128) -> Result<Vec<f64>> {
+    let mut present = positions(&without_gaps(times)?, like)?.into_iter();
+    let next = |label: Weak| label.float().is_finite().then(|| present.next())?;
+    Ok(numbers(times)?
+        .map(next)
+        .map(|at| at.map_or(f64::NAN, |at| (at.0 - origin) as f64))
+        .collect())
 }
 
 /// A coordinate's numbers as xarray fits them. Times are in nanoseconds, and dates from 1970.

@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use halocline_core::{
     Action, Coord, Cut, DType, Fold, Function, Index, LineKind, Lines, Polyfit, Pools, Quantile,
-    Region, Regrid, Result, Totals, Transform, ensure, limits,
+    Region, Regrid, Result, Totals, Transform, ensure, error, limits,
 };
+use halocline_formats::{Sense, counts_time};
 
 use super::{
     Lowering,
     broadcast::{Argument, Term},
-    coordinates::{float_bytes, index, index_of, since_epoch},
+    coordinates::{counted_as, float_bytes, index, index_of, since_epoch},
     regrid::{Axis, List},
 };
 use crate::{
@@ -275,11 +276,11 @@ impl Lowering<'_> {
 
     pub(super) fn transform(&mut self, input: &Value, transform: &Transform) -> Result<Value> {
         let Transform { dim, target_data, target } = transform;
-        let (value, [along]) = self.broadcast(input, [&self.argument(target_data)?])?;
-        let (axis, target) = (value.along(dim)?, inline::coord(target)?);
-        let name = target.name.clone();
+        let target = inline::coord(target)?;
+        let (given, target_data) = self.on_one_scale(&target, self.argument(target_data)?)?;
+        let (value, [along]) = self.broadcast(input, [&target_data])?;
+        let (axis, name) = (value.along(dim)?, target.name.clone());
         ensure!(target.dims == [&*name], Invalid, "the target must be a dimension's coordinate");
-        let given = Vec::from_iter(numbers(&target)?.map(Weak::float));
         let is_sound = !given.is_empty() && given.iter().all(|level| level.is_finite());
         ensure!(is_sound, Invalid, "the target needs levels, which must be finite");
         let mut levels = given.clone();
@@ -298,6 +299,32 @@ impl Lowering<'_> {
         let mut result = self.by_lists(&sorted, &[List { from: &name, to: &name, indices }])?;
         result.labels.insert(target, len);
         Ok(result)
+    }
+
+    /// Some levels and the cells that cross them, in the same units.
+    fn on_one_scale(&mut self, levels: &Coord, cells: Argument) -> Result<(Vec<f64>, Argument)> {
+        let plain = Vec::from_iter(numbers(levels)?.map(Weak::float));
+        let Argument::Array(mut cells) = cells else { return Ok((plain, cells)) };
+        let scale = cells.labels.scale();
+        let admitted = scale.admit(levels).map_err(|cause| {
+            error!(
+                Invalid,
+                "the levels' {cause}, or correct the units of target_data with assign_attrs"
+            )
+        });
+        let levels = match scale.sense() {
+            Sense::Digits => {
+                *cells = self.positions(*cells)?;
+                since_epoch(&admitted?)?
+            }
+            _ if !levels.attrs.contains_key("units") => plain,
+            _ if counts_time(&admitted?) && cells.labels.attrs.contains_key("units") => {
+                counted_as(levels, &scale)?
+            }
+            _ => plain,
+        };
+        cells.labels.keep_only(Sense::Quantity);
+        Ok((levels, Argument::Array(cells)))
     }
 }
 

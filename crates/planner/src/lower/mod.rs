@@ -17,6 +17,7 @@ mod relabel;
 mod running;
 mod scans;
 mod select;
+mod senses;
 mod statistics;
 mod take;
 mod untranspose;
@@ -31,7 +32,7 @@ use halocline_core::{
 };
 
 use self::broadcast::Argument;
-pub use self::{expect::coord_hash, functions::BinaryOp, regrid::List};
+pub use self::{expect::coord_hash, functions::BinaryOp, regrid::List, senses::kept_by};
 use crate::{
     Source,
     graph::{Frame, Graph},
@@ -63,6 +64,7 @@ pub fn lower(sources: &[Source], steps: &[Step]) -> Result<(Graph, Value)> {
         lowering.graph.step = place;
         let earlier = moves_labels(step).then(|| current.labels.clone());
         current = lowering.step(current, step)?;
+        current.labels.keep_only(kept_by(step));
         if let Some(earlier) = earlier {
             let mut shared = BTreeSet::new();
             earlier.unshared_bytes(&mut shared);
@@ -224,6 +226,7 @@ impl Lowering<'_> {
             Step::Apply(apply) => self.apply(&input, apply),
             Step::Isin { values } => self.isin(input, values),
             Step::Coordinate { name } => self.coordinate(&input, name),
+            Step::Positions {} => self.positions(input),
             Step::Size { dim } => self.size(&input, dim),
             Step::Transpose { dims } => self.transpose(input, dims),
             Step::Chunk { chunks } => self.chunk(&input, chunks),

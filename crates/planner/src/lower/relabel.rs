@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use halocline_core::{Attrs, Labels, Result, ensure, limits};
+use halocline_formats::Sense;
 
 use crate::value::Value;
 
@@ -51,10 +52,13 @@ pub fn drop_vars(mut value: Value, names: &[String]) -> Result<Value> {
     Ok(value)
 }
 
-/// Adds those attributes of an earlier result that the array lacks.
+/// Adds those attributes of an earlier result that the array lacks, but none that would make its
+/// cells times.
 pub fn keep_attrs(value: Value, earlier: &Value) -> Value {
+    let mut earlier = earlier.labels.clone();
+    earlier.keep_only(Sense::Quantity);
     with_attrs(value, |own| {
-        for (name, kept) in &*earlier.labels.attrs {
+        for (name, kept) in &*earlier.attrs {
             own.entry(name).or_insert_with(|| kept.clone());
         }
         Labels::drop_packing(own);

@@ -26,9 +26,7 @@ impl Lowering<'_> {
         root: bool,
     ) -> Result<Value> {
         let ddof = given.ddof.unwrap_or(0.0).to_bits();
-        let mut result = self.statistic(input, given, Statistic::Variance { ddof }, root)?;
-        result.labels.drop_clock();
-        Ok(result)
+        self.statistic(input, given, Statistic::Variance { ddof }, root)
     }
 
     fn statistic(

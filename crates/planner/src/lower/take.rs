@@ -6,7 +6,7 @@ use halocline_core::{
     Coord, DType, Function, Interp, InterpMethod, Pad, PadMode, Result, Take, drop_ranges, ensure,
     error,
 };
-use halocline_formats::Meaning;
+use halocline_formats::{Scale, Ticks, locate_all};
 
 use super::{
     Lowering,
@@ -59,12 +59,20 @@ impl Lowering<'_> {
         self.by_lists(value, &[List { from: dim, to: dim, indices: (0..len).map(index).collect() }])
     }
 
-    pub(super) fn take(&mut self, value: Value, Take { indices, points }: &Take) -> Result<Value> {
+    pub(super) fn take(&mut self, value: Value, take: &Take) -> Result<Value> {
+        let Take { indices, labels, method, tolerance, points } = take;
         let mut lists = Vec::new();
         for (dim, indices) in indices {
             let len = value.len(dim)?;
             let indices =
                 indices.iter().map(|&x| select::index(dim, x, len)).collect::<Result<_>>()?;
+            lists.push(List { from: dim, to: points.as_ref().unwrap_or(dim), indices });
+        }
+        for (dim, labels) in labels {
+            ensure!(!indices.contains_key(dim), Invalid, "{dim:?} is given twice");
+            let coord = value.len(dim).map(|_| value.labels.index(dim))?;
+            let found = locate_all((dim, coord.as_ref()), labels, *method, tolerance.as_ref())?;
+            let indices = found.into_iter().map(|index| index as u64).collect();
             lists.push(List { from: dim, to: points.as_ref().unwrap_or(dim), indices });
         }
         let together = if points.is_some() { lists.len().max(1) } else { 1 };
@@ -134,7 +142,8 @@ impl Lowering<'_> {
             ensure!(is_new, Invalid, "{:?} is given twice", coord.name);
             let is_along = coord.dims.len() == 1 && coord.dims == interp.coords[0].dims;
             ensure!(is_along, Invalid, "the new labels must all lie along one dimension");
-            targets.push((axis, inline::coord(coord)?));
+            targets
+                .push((axis, new_labels(&inline::coord(coord)?, index_of(value, &coord.name)?)?));
         }
         ensure!(!targets.is_empty(), Invalid, "interp needs new labels for some dimension");
         targets.sort_by_key(|(axis, _)| *axis);
@@ -148,17 +157,12 @@ impl Lowering<'_> {
         let dims = Vec::from_iter(lists.iter().map(|list| list.from));
         result.labels.adopt(labels_between(&value.labels.numbers_along(&dims), &spans, &[])?);
         for (_, target) in &targets {
-            let (mut target, own) = (target.clone(), index_of(value, &target.name)?);
-            if target.attrs.is_empty() {
-                target.attrs = own.attrs;
-                drop_ranges(&mut target.attrs);
-            }
-            result.labels.insert(target, lists[0].indices.len() as u64);
+            result.labels.insert(target.clone(), lists[0].indices.len() as u64);
         }
         let operator = self.between(value, &result, &spans, &[])?;
         let result = self.filled(result, value, operator);
         // Each step that moved it again would double its gathers.
-        if self.graph.elementwise_below(operator).len() > 64 {
+        if result.grid.is_some() && self.graph.elementwise_below(operator).len() > 64 {
             self.graph.endings.insert(operator);
         }
         Ok(result)
@@ -184,6 +188,19 @@ impl Lowering<'_> {
     }
 }
 
+/// The labels that `interp` is given, in a form that can be measured beside the array's `own`. They
+/// take the attributes of those if they have none.
+fn new_labels(given: &Coord, mut own: Coord) -> Result<Coord> {
+    let labels = Scale::of(&own.attrs).admit(given);
+    let mut labels = labels.map_err(|cause| error!(Invalid, "the new labels' {cause}"))?;
+    if given.attrs.is_empty() {
+        drop_ranges(&mut own.attrs);
+        own.attrs.extend(labels.attrs);
+        labels.attrs = own.attrs;
+    }
+    Ok(labels)
+}
+
 /// As [`Lowering::between`], for coordinates.
 fn labels_between(labels: &Described, spans: &[Spans], outer: &[List]) -> Result<Described> {
     let Some((Spans { ends, places }, inner)) = spans.split_first() else {
@@ -203,9 +220,8 @@ struct Spans<'a> {
 impl<'a> Spans<'a> {
     fn new(value: &Value, target: &'a Coord, method: InterpMethod) -> Result<Self> {
         let (dim, own) = (&target.name, index_of(value, &target.name)?);
-        Meaning::of_joined(target)
-            .check_scale(&Meaning::of_joined(&own))
-            .map_err(|cause| error!(Invalid, "the new labels' {cause}"))?;
+        // Clients see such dates without their nanoseconds, and so give them back a little early.
+        let is_cut = Ticks::of(&own).is_some_and(|it| it.unit == "microseconds");
         let mut old = Vec::from_iter(measured(&own, &own)?.into_iter().zip(0..));
         if old[0].0 > old[old.len() - 1].0 {
             old.reverse();
@@ -214,6 +230,8 @@ impl<'a> Spans<'a> {
         ensure!(is_sound, Invalid, "{dim:?} must rise or fall throughout; use sortby first");
         let (mut indices, mut places) = (Vec::new(), Vec::new());
         for x in measured(target, &own)? {
+            let next = old.get(old.partition_point(|it| it.0 < x));
+            let x = next.filter(|it| is_cut && it.0 - x < 1e3).map_or(x, |it| it.0);
             let after = old.partition_point(|it| it.0 <= x);
             let (low, high) = (old[after.saturating_sub(1)], old[after.min(old.len() - 1)]);
             let (low, high, x) = match method {

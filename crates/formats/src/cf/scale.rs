@@ -1,0 +1,160 @@
+//! What the numbers of cells or of a coordinate mean. Steps compare and convert labels only by this.
+
+use halocline_core::{Attrs, Coord, CoordValues, DType, Result, ensure, error};
+
+use super::{
+    Date, Meaning, chain, counts_time,
+    dates::calendar,
+    digits::has_digit_dates,
+    is_time,
+    join::{express, time_units},
+    positions, time_step,
+};
+
+/// The attributes that make numbers times. xarray marks durations with a `dtype`.
+const TIME: [&str; 3] = ["units", "calendar", "dtype"];
+
+/// The kinds of number, from those that stay what they are under the most arithmetic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Sense {
+    /// A quantity, with units or without. A unit such as `hours` does not make it a duration.
+    Quantity,
+    /// Durations, which can be added.
+    Duration,
+    /// Dates that are counted from an origin, which can be averaged.
+    Date,
+    /// Dates that are written as digits, which can only be compared.
+    Digits,
+}
+
+/// The units, calendar and direction of some numbers.
+#[derive(Clone, Debug)]
+pub struct Scale {
+    /// The numbers 0 and 1, with those attributes.
+    ticks: Coord,
+}
+
+impl Scale {
+    /// That of the cells or the coordinate with these attributes.
+    pub fn of(attrs: &Attrs) -> Self {
+        let names = TIME.into_iter().chain(["positive"]);
+        let attrs =
+            names.filter_map(|name| Some((name.into(), attrs.get(name)?.clone()))).collect();
+        let values = CoordValues::Numbers(DType::Int8, vec![0, 1].into());
+        Self { ticks: Coord { name: "cells".into(), dims: vec!["cells".into()], values, attrs } }
+    }
+
+    /// What kind of numbers they are.
+    pub fn sense(&self) -> Sense {
+        match self.step() {
+            _ if is_time(&self.ticks.attrs) => Sense::Date,
+            _ if has_digit_dates(&self.ticks) => Sense::Digits,
+            Some(_) => Sense::Duration,
+            None => Sense::Quantity,
+        }
+    }
+
+    /// The nanoseconds in one unit, if they are durations or dates that can be read.
+    pub fn step(&self) -> Option<i128> {
+        time_step(&self.ticks).ok().flatten()
+    }
+
+    /// A coordinate of these values on this scale.
+    pub fn with_values(&self, values: CoordValues) -> Coord {
+        Coord { values, ..self.ticks.clone() }
+    }
+
+    /// Removes the attributes that make numbers times.
+    pub fn forget_time(attrs: &mut Attrs) {
+        attrs.retain(|name, _| !TIME.contains(&name.as_str()));
+    }
+
+    /// Refuses two dates, or two durations, unless a number means the same time in each.
+    pub fn check_same_times(&self, other: &Self) -> Result<()> {
+        let (own, theirs) = (&self.ticks, &other.ticks);
+        let what = match (self.sense(), other.sense()) {
+            (Sense::Duration, Sense::Duration) => "durations",
+            (Sense::Date | Sense::Digits, Sense::Date | Sense::Digits) => "dates",
+            _ => return Ok(()),
+        };
+        let is_same =
+            matches!((positions(own, own), positions(theirs, own)), (Ok(a), Ok(b)) if a == b);
+        self.ensure_agrees(is_same, what, other)
+    }
+
+    /// Refuses to add durations to dates that have another unit.
+    pub fn check_same_step(&self, other: &Self) -> Result<()> {
+        let are_times = self.sense() > Sense::Quantity && other.sense() > Sense::Quantity;
+        self.ensure_agrees(!are_times || self.step() == other.step(), "time", other)
+    }
+
+    fn ensure_agrees(&self, agrees: bool, what: &str, other: &Self) -> Result<()> {
+        let [a, b] = [self, other].map(|it| {
+            let shown = ["units", "calendar"].iter().filter_map(|name| it.ticks.attrs.get(*name));
+            Vec::from_iter(shown.map(ToString::to_string)).join(", ")
+        });
+        ensure!(
+            agrees,
+            Invalid,
+            "the arrays count {what} differently: {a} in one and {b} in the other; convert one, and \
+             give it the other's units with assign_attrs"
+        );
+        Ok(())
+    }
+
+    /// Labels that may be set beside numbers on this scale: times, which any reading converts, or
+    /// numbers in the same units. Text is read as dates, and numbers that have no units take these,
+    /// unless they would become times. A refusal reads on from "their".
+    pub fn admit(&self, labels: &Coord) -> Result<Coord> {
+        let (own, mut labels) = (&self.ticks, labels.clone());
+        let is_bare = !labels.attrs.contains_key("units");
+        if let (CoordValues::Text(texts), Sense::Date) = (&labels.values, self.sense()) {
+            let Coord { values, attrs, .. } = self.read_dates(texts)?;
+            labels.values = values;
+            labels.attrs.extend(attrs);
+        } else if is_bare && self.step().is_none() {
+            for (name, value) in &own.attrs {
+                labels.attrs.entry(name).or_insert_with(|| value.clone());
+            }
+        }
+        if !(counts_time(own) && counts_time(&labels)) {
+            let is_time = self.step().is_some() || Self::of(&labels.attrs).step().is_some();
+            ensure!(!is_time, Invalid, "values cannot be compared, as only one has times");
+            Meaning::of_coord(&labels).check_scale(&Meaning::of_coord(own))?;
+        }
+        Ok(labels)
+    }
+
+    /// The first instants of written dates.
+    fn read_dates(&self, texts: &[String]) -> Result<Coord> {
+        let calendar = calendar(&self.ticks)?;
+        let instant = |text: &String| {
+            let span = Date::parse(text).and_then(|date| date.span(calendar));
+            let refusal =
+                || error!(Invalid, "{text:?} is no date in the {} calendar", calendar.name());
+            Ok(Some(*span.ok_or_else(refusal)?.start()))
+        };
+        express(&texts.iter().map(instant).collect::<Result<Vec<_>>>()?, &self.ticks)
+    }
+
+    /// Coordinates one after another. Times in different units are counted in the finest of them, or
+    /// in a finer one if that cannot hold them all.
+    pub fn join(pieces: &[Coord]) -> Result<Coord> {
+        let mut known = Attrs::new();
+        let with_units = pieces.iter().find(|it| it.attrs.contains_key("units"));
+        known.extend(with_units.into_iter().flat_map(|it| it.attrs.clone()));
+        known.extend(
+            pieces
+                .iter()
+                .find_map(|it| Some(("positive".into(), it.attrs.get("positive")?.clone()))),
+        );
+        let scale = Self::of(&known);
+        let pieces = pieces.iter().map(|piece| scale.admit(piece)).collect::<Result<Vec<_>>>();
+        let pieces = pieces.map_err(|cause| error!(Invalid, "a later array's {cause}"))?;
+        let is_alike = pieces.iter().all(|it| super::is_alike(it, &pieces[0]));
+        let finest = pieces.iter().min_by_key(|it| time_units(it).ok().map(|units| units.step));
+        let none = CoordValues::Numbers(DType::Int64, <_>::default());
+        let start = finest.filter(|_| !is_alike).map(|it| Coord { values: none, ..it.clone() });
+        chain(&Vec::from_iter(start.iter().chain(&pieces))).map_err(|(_, cause)| cause)
+    }
+}

@@ -1,0 +1,203 @@
+"""No step takes a number for what it is not, and no call quietly does something else."""
+
+import datetime
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+
+import halocline
+from support import fresh, run, sea
+
+Call = Callable[[Any], Any]
+DATA = sea(70, 2, 6).fillna(0).assign_coords(lon=np.arange(6) * 60.0)
+
+
+def line(client: halocline.Client, labels: Any, **attrs: str) -> Any:
+    """The cells 0, 1 and so on, along `z`."""
+    cells = np.arange(float(len(labels)))
+    return client.put(fresh(), xr.DataArray(cells, {"z": ("z", labels, attrs)}, "z"))
+
+
+@pytest.fixture
+def sst(client: halocline.Client) -> Any:
+    return client.put(fresh(), DATA)
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda cm, m, _: cm.interp_like(m),
+        lambda cm, m, _: cm.interp(z=m.z[0]),
+        lambda cm, m, _: cm.transform("z", m.z.rename(z="level"), target_data=cm.coordinate("z")),
+        lambda cm, m, bare: halocline.concat([bare, m, cm], "z"),
+        lambda cm, m, _: halocline.concat([cm.max(), cm.min()], cm.z).interp(z=m.z),
+        lambda cm, m, _: cm.max().expand_dims(z=cm.z).interp(z=m.z),
+    ],
+)
+def test_metres_are_not_centimetres(client: halocline.Client, call: Callable[..., Any]) -> None:
+    cm, m = line(client, [0.0, 5000], units="cm"), line(client, [10.0, 30], units="m")
+    with pytest.raises(halocline.Invalid, match="units are"):
+        call(cm, m, line(client, [1.0, 2])).compute()
+
+
+def test_hours_are_not_days(client: halocline.Client) -> None:
+    days, hours = line(client, [0.0, 1], units="days"), line(client, [6.0, 12], units="hours")
+    assert days.interp_like(hours).values.tolist() == [0.25, 0.5]
+    joined = halocline.concat([days, hours], "z").z
+    assert (joined.values.tolist(), joined.units) == ([0, 24, 6, 12], "hours")
+
+
+def test_times_that_give_no_dates_are_joined_in_the_same_units(client: halocline.Client) -> None:
+    months = line(client, [0.5, 1.5, 2.5], units="months since 1960-01-01")
+    assert halocline.concat([months[2:], months[:1]], "z").z.values.tolist() == [2.5, 0.5]
+
+
+def test_durations_in_other_units_are_refused(client: halocline.Client, sst: Any) -> None:
+    often, daily = (line(client, pd.to_timedelta([0, hours], "h")) for hours in (6, 24))
+    for plan in [
+        often.idxmax("z") - daily.idxmax("z"),
+        often.coordinate("z") == often.idxmax("z"),
+        sst.idxmax("time") + often.idxmax("z"),
+    ]:
+        with pytest.raises(halocline.Invalid, match="differently"):
+            plan.compute()
+
+
+def test_only_some_steps_give_dates(sst: Any) -> None:
+    peak = run(sst.idxmax("time"))
+    dates = [peak + 1, peak.mean("lon"), peak.rolling(lon=2).max(), peak.smooth(["lat", "lon"])]
+    numbers = [peak / 7, peak * 24, peak // 7, peak % 7, 9 - peak, -peak, peak.diff("lon")]
+    numbers += [peak.sum("lon"), peak.cumsum("lon"), peak.rolling(lon=3).std()]
+    numbers += [peak.coarsen(lon=2).sum(), sst.idxmax("time").std("lon", keep_attrs=True)]
+    assert all("since" in run(it).attrs["units"] for it in dates)
+    assert [str(it) for it in numbers if "units" in run(it).attrs] == []
+
+
+def test_a_fit_is_evaluated_at_the_dates_that_a_plan_gives(sst: Any) -> None:
+    got = halocline.polyval(sst.idxmax("time"), sst.polyfit("time", 1).polyfit_coefficients)
+    due = xr.polyval(DATA.idxmax("time"), DATA.polyfit("time", 1).polyfit_coefficients)
+    np.testing.assert_allclose(got.values, due, 1e-5)
+
+
+def test_interp_finds_the_arrays_own_rounded_dates(client: halocline.Client) -> None:
+    x = line(client, np.arange(1, 6) / 3, units="seconds since 1850-01-01", calendar="noleap")
+    assert x.interp(z=x.z).values.tolist() == [0, 1, 2, 3, 4]
+
+
+@pytest.mark.parametrize("other", [pd.Timestamp("2007"), datetime.date(2007, 1, 1), "DJF"])
+def test_equality_with_a_date_or_text_raises(sst: Any, other: object) -> None:
+    for compare in [lambda x: x == other, lambda x: other != x]:
+        with pytest.raises(halocline.Invalid, match="cannot be compared"):
+            sst.coordinate("time").pipe(compare)
+
+
+def test_a_list_keeps_the_rules_for_one_label(client: halocline.Client, sst: Any) -> None:
+    with pytest.raises(halocline.Invalid, match="is written 240"):
+        sst.sel(lon=[60, -120], method="nearest").compute()
+    times = np.array(["2001-01-01", "NaT"], "M8[ns]")
+    with pytest.raises(halocline.Invalid, match="missing"):
+        line(client, times).sel(z=times).compute()
+    model = line(client, [0, 59, 60], units="days since 2000-01-01", calendar="noleap")
+    for x in model, client.latest(model.name):
+        assert run(x.sel(z=["2000-03-02", "2000-01-01"])).read().tolist() == [2, 0]
+        assert run(x.interp(z=["2000-03-01T12:00"])).read().tolist() == [1.5]
+
+
+def test_a_range_of_durations_covers_its_last_unit(client: halocline.Client) -> None:
+    rain = line(client, pd.to_timedelta(np.arange(16) * 6, "h"))
+    assert rain.sel(z=slice("1D", "2D")).values.tolist() == list(range(4, 12))
+    assert rain.sel(z=slice("24h", pd.Timedelta(days=2))).values.tolist() == list(range(4, 9))
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda x: x.shift(time=np.timedelta64(2, "M")),
+        lambda x: x.coarsen(time=np.timedelta64(2, "ns")).mean(),
+        lambda x: x.sum("time").groupby(DATA.time.dt.season).sum(),
+        lambda x: x.groupby_bins("lat", [-90, 0, 90]).count("lon"),
+    ],
+)
+def test_a_call_that_would_be_misread_is_refused(sst: Any, call: Call) -> None:
+    with pytest.raises(halocline.Invalid):
+        call(sst).compute()
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda x: x.expand_dims(dim=["member", "run"]),
+        lambda x: x.coarsen(dim={"lat": 2}).max(),
+        lambda x: x.isel(indexers={"lat": 1}),
+        lambda x: (x * 0 + 20240100).isin([20240101]),
+        lambda x: x.quantile([0.1, 0.9], "time").median("lon"),
+        lambda x: x.quantile([0.1, 0.9], "time").median("quantile"),
+        lambda x: x.quantile(0.9, "time").median("lon"),
+        lambda x: x.isel(lon=xr.DataArray([3, 1], {"station": ["a", "b"]}), drop=True),
+    ],
+)
+def test_a_call_does_what_xarrays_does(sst: Any, call: Call) -> None:
+    xr.testing.assert_allclose(call(sst).compute(), call(DATA))
+
+
+def test_a_pool_that_passes_an_end_is_missing_without_skipna(sst: Any) -> None:
+    got = sst.groupby("time.month").quantile(0.5, window=4, skipna=False)
+    pools = DATA.rolling(time=4, center=True).construct("w").groupby("time.month")
+    np.testing.assert_allclose(got.values, pools.quantile(0.5, ["time", "w"], skipna=False))
+
+
+def test_groups_are_named_for_their_key(client: halocline.Client, sst: Any) -> None:
+    basin = client.put(fresh(), xr.Dataset({"basin": DATA.lon // 180}))["basin"]
+    assert "basin" in sst.groupby(basin).mean().dims
+    assert "month" in sst.groupby(sst.coordinate("time.month")).mean().dims
+
+
+def test_numpy_does_not_call_an_unread_plan_different(sst: Any) -> None:
+    assert np.array_equal(sst, DATA)
+    with pytest.raises(halocline.Invalid, match="compute"):
+        np.array_equal(sst + 0, DATA)
+
+
+def square(side: int) -> xr.DataArray:
+    axis = np.arange(float(side))
+    return xr.DataArray(np.arange(side**2.0).reshape(side, side), {"lat": axis, "lon": axis})
+
+
+def taking(columns: Any) -> xr.Dataset:
+    """Weights as xESMF writes them, by which each cell takes one other."""
+    lists = {"row": np.arange(len(columns)) + 1, "col": columns + 1, "S": np.ones(len(columns))}
+    return xr.Dataset({name: ("n_s", it) for name, it in lists.items()})
+
+
+def test_weights_of_another_grid_are_refused(client: halocline.Client) -> None:
+    source, same = client.put(fresh(), square(8)), taking(np.arange(64))
+    with pytest.raises(halocline.Invalid, match="not for these grids"):
+        halocline.Regridder(source, square(4), weights=taking(np.arange(16)))
+    for moved in square(8)[::-1], square(8).roll(lon=4, roll_coords=True):
+        with pytest.raises(halocline.Invalid, match="not for these grids"):
+            halocline.Regridder(source, moved, weights=same)
+
+
+def test_cells_beyond_the_source_or_its_mask_may_take_from_afar(client: halocline.Client) -> None:
+    sea_cells = square(8)[:2]
+    due = sea_cells.sel(lat=np.arange(20.0), lon=np.arange(20.0), method="nearest").values
+    source, weights = client.put(fresh(), square(8)), taking(due.ravel().astype(int))
+
+    def regrid(_: int) -> Any:
+        return halocline.Regridder(source, square(20), weights=weights)(source).values
+
+    with ThreadPoolExecutor(4) as threads:
+        np.testing.assert_array_equal(list(threads.map(regrid, range(4))), [due] * 4)
+
+
+def test_integers_in_bins_are_exact_or_fail_the_job(client: halocline.Client) -> None:
+    cells = xr.DataArray([2**60 + 1, -(2**60), 5], {"y": [0.0, 1, 2]})
+    groups = client.put(fresh(), cells).groupby_bins("y", [-1, 1.5, 3, 9])
+    np.testing.assert_array_equal(groups.sum().values, [1, 5, np.nan])
+    with pytest.raises(halocline.JobFailed, match="float64"):
+        groups.max().compute()
