@@ -30,8 +30,9 @@ def take(plan: Plan, indexers: Mapping[str, Any], near: Mapping[str, Any] | None
                 raise Invalid(f"isel takes whole numbers, not {given.dtype}; use sel for labels")
             else:
                 indices[dim] = given.values.tolist()
-        rule = {**near, "tolerance": label(near["tolerance"])} if near and labels else {}
-        plan = plan._then("take", indices=indices or None, labels=labels or None, **rule, points=to)
+        rule = {**near, "tolerance": label(near["tolerance"])} if near else {}
+        found = {"labels": labels, **rule} if labels else {}
+        plan = plan._then("take", indices=indices, **found, points=to)
         for given in lists.values():
             if to not in lists and given.dtype.kind != "b":
                 plan = with_coords_of(plan, given)

@@ -71,6 +71,7 @@ ALIKE: dict[str, Call] = {
     "transpose chunk expand_dims": lambda x: x.expand_dims("n").chunk(t=2).transpose(),
     "concat": lambda x: module(x).concat([x[3:], x[:3]], "t"),
     "roll": lambda x: x.roll(t=2, roll_coords=True),
+    "bins": lambda x: x.groupby(xr.DataArray(["a", "b"], dims="x", name="side")).max(...),
     "argmax argmin": lambda x: x.argmax("t") - x.argmin("t"),
 }
 

@@ -46,7 +46,7 @@ impl Lowering<'_> {
         if is_whole {
             inputs[0] = frame.cast(value.operator, wide)?;
         }
-        let mut results = vec![Axis::new(PARTS, 2 + u64::from(exact))];
+        let mut results = vec![Axis::new(PARTS, 2 + u64::from(is_whole))];
         for (term, (binning, coord)) in terms.into_iter().zip(&binnings) {
             inputs.push(frame.cells(term)?);
             let is_free = value.schema.axis(&coord.name).is_err();
