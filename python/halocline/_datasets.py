@@ -24,7 +24,8 @@ DESCRIBERS = ("bounds", "climatology", "grid_mapping")
 
 def put_dataset(client: Client, name: str, dataset: xr.Dataset, options: Json) -> None:
     """`options` are those of `Client.put`."""
-    from ._labels import encode_coord, plain, source_of  # noqa: PLC0415 - xarray is slow to import.
+    from ._dated_cells import encoded  # noqa: PLC0415 - xarray is slow to import.
+    from ._labels import encode_coord, plain, source_of  # noqa: PLC0415
 
     dim, dataset = options["append_dim"], dataset.copy()
     for variable in dataset.variables.values():
@@ -43,8 +44,7 @@ def put_dataset(client: Client, name: str, dataset: xr.Dataset, options: Json) -
 
     writes = {}
     for own in sorted(names, key=lambda it: it not in bounds):
-        clock = client[f"{name}.{own}"].attrs if dim else {}
-        array = _as_numbers(dataset[own], bounds.get(own), clock)
+        array = encoded(dataset[own], bounds.get(own), client[f"{name}.{own}"] if dim else None)
         try:
             _ = source_of(array, options["valid_range"]).dtype
         except Invalid as cause:
@@ -130,21 +130,6 @@ def _chunks(options: Json, dims: list[str]) -> dict[str, int] | None:
 
 def _key(options: Json) -> list[str]:
     return [it for it in key_labels(options["key"]) or () if it != "none"]
-
-
-def _as_numbers(array: xr.DataArray, owner: xr.DataArray | None, stored: Json) -> xr.DataArray:
-    """Dates as numbers, in the units that are `stored`. Bounds take those of their `owner`."""
-    from ._dates import as_numbers  # noqa: PLC0415 - xarray is slow to import.
-
-    clock = ("units", "calendar")
-    if array.dtype.kind not in "mMO":
-        inherited = {
-            k: it for k, it in ({} if owner is None else owner.attrs).items() if k in clock
-        }
-        return array.assign_attrs(inherited | array.attrs) if inherited else array
-    variable = array.variable.compute()
-    variable.encoding |= {k: it for k, it in stored.items() if k in clock}
-    return type(array)(as_numbers(variable, str(array.name)), array.coords, name=array.name)
 
 
 def _write(

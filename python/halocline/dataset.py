@@ -20,8 +20,6 @@ from .plan import Plan
 if TYPE_CHECKING:
     import xarray as xr
 
-    from ._types import Variable
-
 
 class Dataset(ReadOnly, Mapping[str, Plan]):
     """Plans or stored arrays by name, and global attributes. `Client.dataset` opens a stored one.
@@ -177,18 +175,20 @@ class Dataset(ReadOnly, Mapping[str, Plan]):
     def _merged(self, arrays: Mapping[str, xr.DataArray], decode_times: bool) -> xr.Dataset:
         import xarray as xr  # noqa: PLC0415 - xarray is slow to import.
 
+        from ._dated_cells import decoded  # noqa: PLC0415
         from ._labels import decode_coord  # noqa: PLC0415
 
+        plan = next(iter(self.values()))
         wide = {k for it in arrays.values() for k in (*it.dims, *it.coords) if it[k].ndim}
         parts = []
         for name, array in arrays.items():
             if name in wide:
                 raise Invalid(f"the variable {name!r} has the name of a coordinate or a dimension")
-            cells = _decoded(name, array.variable) if decode_times else array.variable
+            cells = decoded(plan, name, array.variable) if decode_times else array.variable
             scalars = [k for k, it in array.coords.items() if k in wide and not it.ndim]
             parts.append(xr.Dataset({name: cells}, array.drop_vars(scalars).coords))
         own = {it["name"]: decode_coord(it, {}, False) for it in self._labels["coords"]}
-        own = {name: _decoded(name, it) if decode_times else it for name, it in own.items()}
+        own = {name: decoded(plan, name, it) if decode_times else it for name, it in own.items()}
         try:
             merged = xr.merge([*parts, own], compat="equals", join="exact")
         except ValueError as cause:
@@ -200,15 +200,3 @@ class Dataset(ReadOnly, Mapping[str, Plan]):
         with ExitStack() as stack:
             plans = {name: stack.enter_context(it._readable()) for name, it in self.items()}
             export_here(self._session, plans, self._labels, path, form, overwrite)
-
-
-def _decoded(name: str, cells: Variable) -> Variable:
-    """Dates, and what xarray has marked as durations. Units that give neither stay numbers."""
-    from xarray.coders import CFDatetimeCoder, CFTimedeltaCoder  # noqa: PLC0415 - it is slow.
-
-    with suppress(ValueError, OverflowError):
-        if str(cells.attrs.get("dtype")).startswith("timedelta64"):
-            return CFTimedeltaCoder().decode(cells, name)
-        if " since " in str(cells.attrs.get("units")):
-            return CFDatetimeCoder().decode(cells, name)
-    return cells

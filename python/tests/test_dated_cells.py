@@ -1,0 +1,87 @@
+"""Bounds and other variables of dates mean what their coordinate's numbers would."""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+
+import halocline
+from importing import Importer, importer
+from support import fresh
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Importer]:
+    with importer(tmp_path_factory.mktemp("dated")) as running:
+        yield running
+
+
+def means(site: Importer, first: float, kind: str = "bounds", **clock: str) -> Path:
+    """A file of two steps, whose bounds lie half a unit to each side."""
+    times = first + np.arange(2.0)
+    variables = {"sst": ("time", [1.0, 2]), "edges": (("time", "nv"), times[:, None] + [-0.5, 0.5])}
+    coords = {"time": ("time", times, clock | {kind: "edges"})}
+    xr.Dataset(variables, coords).to_netcdf(path := site.path(".nc"))
+    return path
+
+
+def assert_around(stored: halocline.Dataset) -> None:
+    """In the units of its times, as CF reads them, the bounds lie evenly round each."""
+    raw = stored.to_xarray(decode_times=False)
+    np.testing.assert_array_equal(raw.edges.mean("nv"), raw.time)
+    assert raw.edges.units == raw.time.units
+
+
+@pytest.mark.filterwarnings("ignore:Ambiguous reference date")
+@pytest.mark.parametrize(
+    ("units", "first"), [("hours since 1-1-1 00:00:0.0", 17522904), ("days since 2000-01-01", 0.5)]
+)
+def test_put_appends_bounds_as_they_were_imported(site: Importer, units: str, first: float) -> None:
+    site.client.import_dataset(name := fresh(), f"file://{means(site, first, units=units)}")
+    later = xr.load_dataset(means(site, first + 2, units=units))
+    assert_around(site.client.put(name, later, append_dim="time"))
+
+
+def test_an_import_appends_to_bounds_that_were_put(site: Importer) -> None:
+    first, second = (means(site, it, units="days since 2000-01-01") for it in (1, 3))
+    site.client.put(name := fresh(), xr.load_dataset(first))
+    assert_around(site.client.import_dataset(name, f"file://{second}", append_dim="time"))
+
+
+@pytest.mark.parametrize("kind", ["bounds", "climatology"])
+def test_bounds_follow_their_times_to_another_origin(site: Importer, kind: str) -> None:
+    zoned = xr.load_dataset(means(site, 100, kind, units="days since 2000-01-01T00:00:00Z"))
+    assert_around(site.client.put(name := fresh(), zoned))
+    later = xr.load_dataset(means(site, 0, kind, units="days since 2001-01-01"))
+    assert_around(site.client.put(name, later, append_dim="time"))
+
+
+def test_a_missing_time_is_stored_as_a_missing_cell(site: Importer) -> None:
+    onset = pd.to_datetime(["2000-01-02", None]).values
+    local = xr.Dataset({"onset": ("cell", onset), "length": ("cell", onset - onset[0])})
+    stored = site.client.put(fresh(), local)
+    assert [it.count().item() for it in stored.values()] == [1, 1]
+    xr.testing.assert_equal(stored.compute(), local)
+
+
+@pytest.mark.parametrize(
+    ("units", "calendar"),
+    [
+        ("hours since 2000-01-01 00:00:00 UTC+8", "standard"),
+        ("days since 01-JAN-1990", "noleap"),
+        ("weeks since 2000-01-01", "standard"),
+        ("days since 2000-01-01", "360_day"),
+    ],
+)
+def test_cells_give_the_dates_of_their_coordinate(
+    site: Importer, units: str, calendar: str
+) -> None:
+    time = ("time", [3, 4], {"units": units, "calendar": calendar})
+    cells = xr.DataArray([[1, np.nan], [2, np.nan]], {"time": time}, ["time", "x"])
+    sst = site.client.put(fresh(), cells)
+    peaks = halocline.Dataset({"peak": sst.idxmax("time")}).compute().peak
+    assert peaks.values[0] == sst.time.values[1]
+    assert peaks[1].isnull()
