@@ -107,9 +107,9 @@ def _counted(numbers: Variable, is_missing: NDArray[Any], clock: Clock | None) -
     """With NaN for missing times, and in the clock's unit, where xarray has chosen a finer one."""
     cells, attrs, parts = numbers.values, dict(numbers.attrs), 1
     if clock and (due := str(clock.attrs.get("units"))).split()[0] in UNITS:
-        is_dated = " since " in due
+        is_dated, decode = " since " in due, CFDatetimeCoder().decode
         ends = [xr.Variable((), 0, _clock(attrs) | {"units": it}) for it in (due, attrs["units"])]
-        if not is_dated or xr.Variable.equals(*map(CFDatetimeCoder().decode, ends)):
+        if not is_dated or decode(ends[0]).equals(decode(ends[1])):
             own = attrs["units"].split()[0].lower().removesuffix("s")
             parts = clock.factor * UNITS[due.partition(" ")[0]] // UNITS[f"{own}s"]
             attrs["units"] = due
@@ -120,7 +120,7 @@ def _counted(numbers: Variable, is_missing: NDArray[Any], clock: Clock | None) -
 
 def _type(times: Variable, is_bounds: bool) -> np.dtype[Any]:
     """That of their file. Other bounds are floats, as later ones may be halves."""
-    return np.dtype(times.encoding.get("dtype", "float64" if is_bounds else "int64"))
+    return np.dtype(str(np.dtype(times.encoding.get("dtype", float if is_bounds else int))))
 
 
 def _clock(attrs: Json) -> Json:

@@ -23,6 +23,12 @@ def export_here(
 ) -> None:
     """Writes one selection to a path on this machine, or those of a dataset with its own labels."""
     variables = [(name, it._source, _steps(it)) for name, it in selections.items()]
+    if (
+        "://" in str(path)
+        and any(name != array["name"] for name, array, _ in variables[:1])
+        and not dataset
+    ):
+        raise Invalid("the nodes export only stored arrays; use submit(NAME).result().export(url)")
     try:
         session.export(variables, dataset, os.path.expanduser(path), form, bool(overwrite))
     except Conflict as refusal:

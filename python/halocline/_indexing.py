@@ -113,7 +113,9 @@ class Indexing(Builder):
         if not drop:
             return selected
         before, after = self._itself._coord_dims, selected._coord_dims
-        return selected.drop_vars([name for name, it in after.items() if before[name] and not it])
+        return selected.drop_vars(
+            [name for name, it in after.items() if before.get(name) and not it]
+        )
 
 
 class Locator:

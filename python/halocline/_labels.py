@@ -2,6 +2,7 @@
 
 import base64
 import math
+import re
 from collections.abc import Mapping
 from contextlib import suppress
 from typing import Any
@@ -13,6 +14,7 @@ from xarray.coders import CFTimedeltaCoder
 from ._dates import as_numbers, dated
 from ._marks import Marks, unpacked
 from ._session import Json
+from ._storage import PACKING
 from ._strict import flag
 from ._types import Variable
 from ._upload import Source
@@ -51,11 +53,17 @@ def source_of(array: xr.DataArray, valid_range: bool | None = None, remedy: str 
         variable,
         [str(dim) for dim in array.dims],
         chunks=[max(lengths) for lengths in array.chunks] if array.chunks else None,
-        labels={"attrs": plain(variable.attrs), "coords": coords},
+        labels=_without_packing({"attrs": plain(variable.attrs)})
+        | {"coords": list(map(_without_packing, coords))},
         packing=_packing(variable),
         variable=None if array.name is None else str(array.name),
         marks=marks,
     )
+
+
+def _without_packing(labels: Json) -> Json:
+    """Any fill or packing that is left describes a file, and not the decoded values."""
+    return labels | {"attrs": {k: it for k, it in labels["attrs"].items() if k not in PACKING}}
 
 
 def _check_types(array: xr.DataArray) -> None:
@@ -119,7 +127,16 @@ def encode_coord(name: str, variable: Variable) -> Json:
             f"coordinate {name!r} has type {values.dtype}, which is not supported; "
             "use numbers, times or text, or drop it"
         )
-    return coord | {"text": plain(names)}
+    texts = plain(names)
+    # A byte that cannot be read becomes a mark, which must not hide what tells labels apart.
+    marked = {own: text for own, text in zip(names, texts, strict=True) if "\ufffd" in text}
+    if len(set(marked.values())) < len(marked) or any(
+        isinstance(it, bytes) and not re.search(rb"[A-Za-z0-9]", it) for it in marked
+    ):
+        raise Invalid(
+            f"the labels of {name!r} are not UTF-8, and could not be told apart; decode them"
+        )
+    return coord | {"text": texts}
 
 
 def plain(value: object) -> Any:

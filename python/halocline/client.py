@@ -9,6 +9,8 @@ from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, overload
 
+import numpy as np
+
 from ._access import AccessCalls
 from ._append import Key, Region, aligned, edit, key_labels, placing
 from ._builder import names
@@ -324,8 +326,11 @@ class Client(AccessCalls, Space):
         record = self._session.call("POST", route("generate"), request | grid | options)
         return Job(self._session, record).result()
 
-    def delete(self, name: str, purge: bool = False) -> None:
+    def delete(self, name: str, purge: bool | np.bool_ = False) -> None:
         """Removes a name. Its versions stay readable for the retention period, unless `purge`."""
+        if not isinstance(purge, bool | np.bool_):
+            # Other calls take a version in this place.
+            raise Invalid(f"purge is True or False, not {purge!r:.40}; prune drops old versions")
         target = route("arrays", name, request_id=request_id(), purge=json.dumps(bool(purge)))
         self._session.call("DELETE", target)
 

@@ -1,10 +1,11 @@
 """Jobs: watching them, waiting for them and stopping them."""
 
 import math
+import threading
 import time
 import warnings
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from typing import Any, Literal
 
 from ._append import until_unmoved
@@ -30,6 +31,8 @@ class Job(ReadOnly):
         self._session = session
         self._again = again
         self._record = record
+        #: Held while it starts again, so that nobody is told "failed" meanwhile.
+        self._restarting = threading.Lock()
 
     @property
     def id(self) -> int:
@@ -44,9 +47,10 @@ class Job(ReadOnly):
     @property
     def state(self) -> State:
         """How it stands now. A job leaves "running" once, and never changes again."""
-        state: State = self._refresh()["state"]
-        if state == "failed":
-            self._again = None  # The user may act on that, so it must stay true.
+        with self._restarting:
+            state: State = self._refresh()["state"]
+            if state == "failed":
+                self._again = None  # The user may act on that, so it must stay true.
         return state
 
     @property
@@ -81,9 +85,10 @@ class Job(ReadOnly):
 
         def attempt() -> Json:
             nonlocal lost
-            if lost and (again := self._again):
-                # Everyone who waits for the job that lost must meet in one new job.
-                self._record = again(f"after job {lost['id']} of {lost['submitted_ms']}")
+            with self._restarting:
+                if lost and (again := self._again):
+                    # Everyone who waits for the job that lost must meet in one new job.
+                    self._record = again(f"after job {lost['id']} of {lost['submitted_ms']}")
             while True:
                 # Another waiter may move `self._record` on to a new job at any moment.
                 lost = self._refresh(min(max(deadline - time.monotonic(), 0), poll))
@@ -106,7 +111,8 @@ class Job(ReadOnly):
 
     def cancel(self) -> bool:
         """Stops the job. Returns False if it had already committed or failed."""
-        self._again = None
+        with self._restarting:
+            self._again = None
         self._record = self._session.call("POST", route("jobs", self.id, "cancel"))
         return self.state == "cancelled"
 
@@ -114,6 +120,9 @@ class Job(ReadOnly):
         """Runs the same request on the same source version as a new job, reusing finished work."""
         target = route("jobs", self.id, "resubmit")
         return Job(self._session, self._session.call("POST", target, {"request_id": request_id()}))
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Job, (self._session, self._record, self._again)
 
     def __repr__(self) -> str:
         return f"<halocline.Job {self.id} to {self.output}, last seen {self._record['state']}>"

@@ -354,7 +354,7 @@ REFUSED: dict[str, Call] = {
     "coordinates differ on 'at'": lambda x: x.isel(lat=TRACK.j, lon=TRACK.i[::-1]),
     "does not run on the cluster": lambda x: np.nextafter(x, 1),
     "index 20 is outside": lambda x: x.isel(lon=[0, 20]),
-    "cannot select on 'lon'": lambda x: x.sel(lon=[0, 1]),
+    'cannot select on "lon"': lambda x: x.sel(lon=[0, 1]),
     "is not the array's": lambda x: x.sel(lon=x.lon[::-1] > 30),
     "of length 2, not 12": lambda x: x.isel(lat=[True, False]),
     "is empty": lambda x: x.where(x.lat > 90, drop=True),

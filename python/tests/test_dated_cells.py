@@ -60,7 +60,7 @@ def test_bounds_follow_their_times_to_another_origin(site: Importer, kind: str) 
 
 
 def test_a_missing_time_is_stored_as_a_missing_cell(site: Importer) -> None:
-    onset = pd.to_datetime(["2000-01-02", None]).values
+    onset = pd.to_datetime(["2000-01-02", "NaT"]).values
     local = xr.Dataset({"onset": ("cell", onset), "length": ("cell", onset - onset[0])})
     stored = site.client.put(fresh(), local)
     assert [it.count().item() for it in stored.values()] == [1, 1]

@@ -77,7 +77,7 @@ def test_coordinates(sst: halocline.Array) -> None:
     with pytest.raises(AttributeError, match="to_xarray"):
         sst.rolling(time=3).median()
     assert (type(sst), sst.__class__) == (halocline.Array, halocline.Array)
-    assert sst not in (None, "sst")
+    assert sst not in (None, ...)
 
 
 def repeated(plan: halocline.Plan, times: int) -> halocline.Plan:

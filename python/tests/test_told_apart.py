@@ -202,14 +202,30 @@ def test_a_series_takes_the_same_times_in_other_units(site: Importer) -> None:
     def member(number: int, times: list[float], units: str) -> xr.Dataset:
         return day(number).assign_coords(x=("x", times, {"units": units}))
 
+    along = "--concat-dim", "time"
     for origin in ["", " since 2000-01-01"]:
         days, hours = member(0, [1, 2], f"days{origin}"), member(1, [24, 48], f"hours{origin}")
-        assert site.load(f"{saved(site, days, hours)[0].parent}/*.nc").shape == (2, 2)
+        assert site.load(f"{saved(site, days, hours)[0].parent}/*.nc", *along).shape == (2, 2)
         other = saved(site, days, hours, member(2, [1, 2], f"hours{origin}"))
-        assert "has other values" in site.refusal(f"{other[0].parent}/*.nc")
+        assert "has other values" in site.refusal(f"{other[0].parent}/*.nc", *along)
 
 
 def test_cells_that_count_from_the_year_1_differ_by_calendar(site: Importer) -> None:
     calendars = enumerate(["standard", "proleptic_gregorian"])
     files = [day(number, units="days since 0001-01-01", calendar=it) for number, it in calendars]
     assert_never_joined(site, saved(site, *files), "calendar is")
+
+
+@pytest.mark.parametrize("values", ["0, 1", "0b 1b", np.int8(0)])
+def test_flags_are_compared_in_any_form(site: Importer, values: object) -> None:
+    meanings = enumerate(["water ice", ["ice", "water"]])
+    files = [day(number, flag_values=values, flag_meanings=it) for number, it in meanings]
+    assert_never_joined(site, saved(site, *files), "its flag 0")
+
+
+def test_labels_that_cannot_be_read_are_not_made_alike(site: Importer) -> None:
+    for names in [["Mål", "Møl"], ["éé", "Oslo"]]:
+        file = day(0).assign_coords(x=[it.encode("latin-1") for it in names])
+        assert "told apart" in site.refusal(*saved(site, file))
+        with pytest.raises(halocline.Invalid, match="told apart"):
+            site.client.put(fresh(), file.sst)

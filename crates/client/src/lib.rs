@@ -149,6 +149,11 @@ impl Client {
         self.nodes.known().iter().map(|url| url.origin().ascii_serialization()).collect()
     }
 
+    /// What tells its cluster from any other.
+    pub fn fingerprint(&self) -> &str {
+        trust::fingerprint_in(&self.token)
+    }
+
     /// How the cluster stands.
     pub async fn status(&self) -> Result<Status> {
         self.nodes.begin_refresh();

@@ -31,7 +31,7 @@ pub(super) struct Connections {
 
 impl Connections {
     pub fn new(token: &str) -> Self {
-        let fingerprint = token.split('_').nth(1).unwrap_or_default().to_owned();
+        let fingerprint = fingerprint_in(token).to_owned();
         Self { fingerprint, is_direct: false, direct: OnceLock::new(), proxied: OnceLock::new() }
     }
 
@@ -106,4 +106,9 @@ fn not_a_node() -> halocline_core::Error {
 /// A node answers this at once, with no token, however its cluster stands.
 pub(super) fn ca_url(node: &Url) -> Url {
     node.join("/ca.pem").expect("a fixed path is always valid")
+}
+
+/// The part of a token that names its cluster's authority.
+pub fn fingerprint_in(token: &str) -> &str {
+    token.split('_').nth(1).unwrap_or_default()
 }

@@ -109,6 +109,18 @@ impl Labels {
         attrs.retain(|name, _| !Self::PACKING.contains(&name.as_str()));
     }
 
+    /// Refuses a fill or a packing, which would be [left out](Self::drop_packing) and never applied.
+    pub fn check_decoded(attrs: &Attrs) -> Result<()> {
+        for name in Self::PACKING {
+            ensure!(
+                attrs.get(name).is_none_or(|value| value.is_null() || value == "NaN"),
+                Invalid,
+                "an upload takes decoded values, and cannot apply {name}; apply it, and leave it out"
+            );
+        }
+        Ok(())
+    }
+
     /// Leaves out a valid range. Like a fill value it describes a file's stored numbers, and a
     /// reader who applied it to the decoded values might mask them all.
     pub fn drop_valid_range(attrs: &mut Attrs) {

@@ -4,6 +4,7 @@
 use std::{
     fmt::Display,
     io::{self, Write},
+    sync::OnceLock,
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -60,12 +61,19 @@ pub(crate) enum Unit {
 
 /// Prints to standard error, in either form.
 pub(crate) fn complain(text: impl Display) {
-    print(io::stderr(), &harmless(&text.to_string()));
+    writeln!(io::stderr(), "{}", harmless(&text.to_string())).ok();
 }
+
+/// Why some of standard output could not be written.
+pub(crate) static LOST: OnceLock<io::Error> = OnceLock::new();
 
 fn print(mut to: impl Write, text: &str) {
     // A reader such as `head` may have left, and that is no failure of the command.
-    writeln!(to, "{text}").ok();
+    if let Err(cause) = writeln!(to, "{text}")
+        && cause.kind() != io::ErrorKind::BrokenPipe
+    {
+        LOST.get_or_init(|| cause);
+    }
 }
 
 /// Text from a file or another user must not drive the terminal.

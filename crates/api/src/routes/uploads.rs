@@ -3,7 +3,8 @@
 use axum::{Extension, Json, body::Body, extract::State};
 use halocline_catalog::{JobState, Overwrite, User};
 use halocline_core::{
-    Attrs, BrickId, Digest, JobId, Key, Op, Packing, Protect, Result, ensure, error, limits, panics,
+    Attrs, BrickId, Digest, JobId, Key, Labels, Op, Packing, Protect, Result, ensure, error,
+    limits, panics,
 };
 use halocline_engine::{Progress, TILES_BYTES, Work};
 use serde::Deserialize;
@@ -58,6 +59,7 @@ pub async fn create_upload(
     let schema = new_schema(dims, dtype, &shape, chunks)?;
     let (texts, hash, labels) = blocking(move || -> Result<_> {
         let attrs = labels.coords.iter().map(|coord| &coord.attrs).chain([&labels.attrs]);
+        attrs.clone().try_for_each(Labels::check_decoded)?;
         let hash = hash_as_json(&Vec::from_iter(attrs));
         Ok((attribute_texts(&json)?, hash, labels.try_into()?))
     })

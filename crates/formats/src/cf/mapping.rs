@@ -104,7 +104,8 @@ fn shared<'a>(
     own.iter().filter_map(|(name, own)| Some((name, own, due.get(name)?)))
 }
 
-fn words(value: &Value) -> String {
+/// An attribute as lower-case words between spaces.
+pub fn words(value: &Value) -> String {
     match value {
         Value::Array(all) => Vec::from_iter(all.iter().map(words)).join(" "),
         Value::String(text) => text.trim().to_lowercase(),

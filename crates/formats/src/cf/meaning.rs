@@ -5,9 +5,10 @@ use std::{collections::BTreeMap, sync::LazyLock};
 use halocline_core::{Attrs, Coord, Labels, Result, ensure, error};
 use regex::{Captures, Regex};
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 
-use super::{Calendar, Mappings, TimeUnits, counts_time, text, time::DAY, units::same_unit};
+use super::{
+    Calendar, Mappings, TimeUnits, counts_time, mapping::words, text, time::DAY, units::same_unit,
+};
 use crate::exact;
 
 /// How a refusal ends, if the labels may be what is wrong.
@@ -271,10 +272,15 @@ fn letters(text: &str) -> String {
 }
 
 fn flags(attrs: &Attrs) -> BTreeMap<i64, String> {
-    let values = attrs.get("flag_values").and_then(Value::as_array).into_iter().flatten();
-    let meanings = text(attrs, "flag_meanings").unwrap_or_default().split_whitespace();
-    let flag = |(value, meaning): (&Value, &str)| Some((value.as_f64()? as i64, meaning.into()));
-    values.zip(meanings).filter_map(flag).collect()
+    // Writers give either as a list, as one text, or as one value.
+    let [values, meanings] =
+        ["flag_values", "flag_meanings"].map(|name| attrs.get(name).map(words).unwrap_or_default());
+    let values = values.split([' ', ',']).filter(|value| !value.is_empty());
+    let flag = |(value, meaning): (&str, &str)| {
+        let number: f64 = value.trim_end_matches(char::is_alphabetic).parse().ok()?;
+        Some((number as i64, meaning.into()))
+    };
+    values.zip(meanings.split_whitespace()).filter_map(flag).collect()
 }
 
 /// The statistics that `cell_methods` gives for each dimension, without their qualifiers.

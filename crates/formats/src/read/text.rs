@@ -1,7 +1,9 @@
 //! Texts that are stored as bytes, in the encoding that their `_Encoding` attribute names.
 
+use std::collections::HashMap;
+
 use encoding_rs::Encoding;
-use halocline_core::{Attrs, Result, error};
+use halocline_core::{Attrs, Result, ensure, error};
 
 use crate::cf;
 
@@ -26,7 +28,22 @@ pub fn decode<'a>(attrs: &Attrs, texts: impl Iterator<Item = &'a [u8]>) -> Resul
         };
         Ok(text.trim_end_matches('\0').to_owned())
     };
-    texts.map(decode).collect()
+    let mut originals = HashMap::new();
+    let checked = |bytes: &'a [u8]| {
+        let text: Result<String> = decode(bytes);
+        let text = text?;
+        // A byte that cannot be read becomes a mark, which must not hide what tells labels apart.
+        ensure!(
+            !text.contains(char::REPLACEMENT_CHARACTER)
+                || text.contains(|it: char| it.is_ascii_alphanumeric())
+                    && *originals.entry(text.clone()).or_insert(bytes) == bytes,
+            Invalid,
+            "its labels are not in {name}, and could not be told apart; name their encoding in the \
+             attribute _Encoding"
+        );
+        Ok(text)
+    };
+    texts.map(checked).collect()
 }
 
 /// The library's name for one of Python's.

@@ -26,8 +26,9 @@ pub struct Bookmark {
 }
 
 impl Bookmark {
-    /// The bookmark of the import with this hash, unless it has no place or is in use.
-    pub fn open(import: Digest) -> Option<Self> {
+    /// The bookmark of the import to a cluster with this hash, unless it has no place or is in use.
+    pub fn open(client: &Client, import: Digest) -> Option<Self> {
+        let import = Digest::of_value(&(client.fingerprint(), import));
         let cache = env::var_os("XDG_CACHE_HOME").filter(|it| !it.is_empty()).map(PathBuf::from);
         let folder = cache.or_else(|| Some(env::home_dir()?.join(".cache")))?.join("halocline");
         fs::create_dir_all(&folder).ok()?;
@@ -138,7 +139,7 @@ async fn open(client: &Client, name: &str, version: Option<u64>) -> Result<Optio
     }
 }
 
-/// Another cluster may have a job of the same number.
+/// A cluster that was restored may have a job of the same number.
 fn name(job: &Job) -> String {
     format!("{}@{} ", job.id, job.submitted_ms)
 }

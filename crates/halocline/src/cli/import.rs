@@ -173,12 +173,16 @@ impl Arguments {
             trust_checks_within: self.trust.trust_checks_within,
         };
         let hash = Digest::of(&serde_json::to_vec(&request)?);
-        let bookmark = request.append_dim.as_ref().and_then(|_| Bookmark::open(hash));
+        let bookmark = request.append_dim.as_ref().and_then(|_| Bookmark::open(client, hash));
+        let mut done = None;
         if let Some(note) = &bookmark
             && let Some(id) = note.request_id()
         {
             let earlier = NewImport { request_id: id.into(), ..request.clone() };
-            if let Some(job) = unlabelled_append(client, note, &earlier, out).await? {
+            // If the earlier request never arrived, asking after it starts its job.
+            let newest = client.jobs(1).await?.iter().map(|job| job.id).max();
+            done = unlabelled_append(client, note, &earlier, out).await?;
+            if let Some(job) = done.as_ref().filter(|job| Some(job.id) <= newest) {
                 bookmark.iter().for_each(Bookmark::remove);
                 bail!(
                     "an earlier run of this command was cut short, and its job {} has committed; \
@@ -193,7 +197,10 @@ impl Arguments {
             let job = Interrupt::catch()?.or(client.import(&request, Duration::ZERO)).await??;
             jobs::watch(client, job, out).await
         };
-        let job = placing.until_unmoved(import).await?;
+        let job = match done {
+            Some(job) => job,
+            None => placing.until_unmoved(import).await?,
+        };
         let masked = job.stats.counts.get("cells_masked").copied().unwrap_or(0);
         let absent_chunks = match job.request {
             Origin::Import { absent_chunks: Some(count), .. } => count,
@@ -262,7 +269,7 @@ impl Arguments {
         );
         let sending = Sending {
             client,
-            bookmark: Bookmark::open(Digest::of_value(&import)),
+            bookmark: Bookmark::open(client, Digest::of_value(&import)),
             source: Arc::new(source),
             interrupt: Mutex::new(Interrupt::catch()?),
             out,

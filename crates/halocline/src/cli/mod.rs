@@ -183,7 +183,13 @@ pub fn main() -> ExitCode {
         wrong.exit()
     });
     let json = arguments.json;
-    let Err(failure) = run(arguments) else { return ExitCode::SUCCESS };
+    // An append that seemed to have failed would be made again.
+    let may_append = matches!(arguments.command, Command::Import(_));
+    let Err(failure) = run(arguments) else {
+        let Some(cause) = crate::output::LOST.get() else { return ExitCode::SUCCESS };
+        complain(format_args!("the command was carried out, but its output is lost: {cause}"));
+        return ExitCode::from(u8::from(!may_append));
+    };
     let message = explain(&failure);
     if json && !failure.is::<Shown>() {
         let kind = failure.downcast_ref::<halocline_core::Error>().map(|error| error.kind);

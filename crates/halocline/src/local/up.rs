@@ -63,6 +63,7 @@ pub async fn up(binary: &Path, dir: &Path, asked: &Up) -> Result<Cluster> {
     let count = asked.node_count(known.len(), &remembered)?;
     remembered.racks = asked.racks.or(remembered.racks);
     remembered.settings = asked.settings.or(&remembered.settings);
+    remembered.settings.certificate()?;
 
     // A recovery revokes the first token, and leaves another in the folder.
     let first_token = secrets(&dir, &remembered)?.admin_token().to_owned();
@@ -129,11 +130,10 @@ impl Up {
 /// A cluster's whole folder holds every node, so a copy of it simply goes on from where it was.
 fn adopt_copy(dir: &Path, count: usize) -> Result<()> {
     if origin::is_copy(dir) {
-        for node in (0..count).map(|index| Process::new(dir, index).dir) {
-            if origin::is_copy(&node) {
-                origin::stamp(&node)?;
-            }
-        }
+        let nodes = (0..count).map(|index| Process::new(dir, index).dir);
+        let copies = Vec::from_iter(nodes.filter(|node| origin::is_copy(node)));
+        copies.iter().try_for_each(|node| origin::check_not_mixed(node))?;
+        copies.iter().try_for_each(|node| origin::stamp(node))?;
     }
     origin::stamp(dir)
 }

@@ -24,6 +24,13 @@ pub(super) fn check(dir: &Path) -> Result<()> {
         stamp(dir).ok();
         return Ok(());
     }
+    check_not_mixed(dir)?;
+    leave(dir, Notice::Copied)?;
+    stamp(dir)
+}
+
+/// Refuses a copy that was unpacked over a node's later files.
+pub(crate) fn check_not_mixed(dir: &Path) -> Result<()> {
     // A move may copy the files twice, the second time in place. The catalog itself checks that a
     // sealed folder's log ends with the seal.
     let is_moved = is_sealed(dir);
@@ -37,8 +44,7 @@ pub(super) fn check(dir: &Path) -> Result<()> {
             dir.display()
         );
     }
-    leave(dir, Notice::Copied)?;
-    stamp(dir)
+    Ok(())
 }
 
 /// Whether a folder has been copied since it was last stamped.

@@ -1,0 +1,13 @@
+# `put` gave bounds other units than their times, and stored NaT as a number
+
+**Found by** the testers of clients and of files. Appended bounds were two days early, a climatology's were years off, and means of dates were near -3e18.
+
+**Cause.** Each variable was encoded by itself, as a coordinate is. It took the stored units but not the cluster's reading of them, nor the stored type, and looked for its owner's units only among the attributes. Cells were decoded by xarray's reading too, which differs for zones, and gives the origin for a missing cftime date.
+
+**Fix.** `_dated_cells.py` asks the cluster what the units mean, and spells them so that xarray agrees. Bounds take the units of their encoded owner, or those that are stored. A missing time is NaN.
+
+**What is left.** Exports and Zarr URLs still give cells their stored spelling. They show a missing cftime date as the origin, since the header is written before any cell is seen, and can give a time new units without its bounds. Hiding every such variable from xarray would spoil sound exports, so these need a pass over the cells first.
+
+**Tests.** `test_dated_cells.py`.
+
+**Cost.** Each variable of dates takes two more requests to read. New bounds that were made in memory are float64.
