@@ -4,7 +4,7 @@
 
 **Cause.** A result kept its operand's units unless its step dropped them. Some steps that did were also taken to leave labels alone, so their jobs shared the source's.
 
-**Fix.** `lower/senses.rs` says for every step which kinds of time it keeps, in a match with no default. All others are dropped after each step, and the same table says whether a job needs its labels. `keep_attrs` does not bring them back.
+**Fix.** `lower/senses.rs` says for every step which kinds of time it keeps, in a match with no default. All others are dropped after each step, and the same table tells the API to load a job's labels. `keep_attrs` does not bring them back.
 
 **Tests.** `test_only_some_steps_give_dates` in `test_meanings.py`.
 

@@ -21,7 +21,9 @@ mod value;
 
 use std::sync::Arc;
 
-use halocline_core::{Formula, Labels, Layout, Region, Result, Schema, Step, ensure, limits};
+use halocline_core::{
+    Fold, Formula, Labels, Layout, Operand, Region, Result, Schema, Step, ensure, limits,
+};
 use halocline_formats::Sense;
 pub use lower::coord_hash;
 pub use stages::Explained;
@@ -95,17 +97,30 @@ pub fn check_size(steps: &[Step], sources: usize) -> Result<()> {
     Ok(())
 }
 
-/// Whether these steps read or change coordinates or attributes.
+/// Whether these steps would make plain numbers of cells that are times, which only labels can show.
+pub fn may_drop_units(steps: &[Step]) -> bool {
+    steps.iter().any(|step| lower::kept_by(step) < Sense::Digits)
+}
+
+/// Whether these steps read or change coordinates or attributes, whatever the cells are.
 pub fn needs_labels(steps: &[Step]) -> bool {
+    let is_number = |operand: &Operand| matches!(operand, Operand::Literal(_));
     !steps.iter().all(|step| match step {
-        // The others change the attributes of cells that are times.
-        _ if lower::kept_by(step) < Sense::Digits => false,
+        Step::Cumsum { reset, by, .. } => reset.is_none() && by.is_none(),
+        Step::Rolling(rolling) => rolling.fold != Fold::Count,
+        Step::Add(with) | Step::Subtract(with) | Step::Multiply(with) | Step::Divide(with) => {
+            is_number(&with.other) && with.by.is_none()
+        }
         Step::Isel { .. }
         | Step::Cummax { .. }
         | Step::Cummin { .. }
         | Step::Ffill { .. }
         | Step::Bfill { .. }
-        | Step::Rolling(_)
+        | Step::Smooth { .. }
+        | Step::RollingVar(_)
+        | Step::RollingStd(_)
+        | Step::Stencil(_)
+        | Step::Diff { .. }
         | Step::Astype { .. } => true,
         _ => false,
     })

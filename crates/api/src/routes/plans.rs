@@ -162,7 +162,9 @@ async fn prepare_on(
             versions.push(version);
         }
     }
-    let with_labels = with_labels || halocline_planner::needs_labels(&steps);
+    let with_labels = with_labels
+        || halocline_planner::needs_labels(&steps)
+        || halocline_planner::may_drop_units(&steps);
     let room =
         workspace.for_planning(&api.engine, if with_labels { &versions } else { &[] }).await?;
     let sources = try_join_all(versions.iter().map(|own| source(api, own, with_labels))).await?;
