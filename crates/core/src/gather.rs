@@ -1,10 +1,13 @@
 //! Spreading one array over another's grid: broadcasting, transposing, and looking up by group.
 
+mod points;
+
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use self::points::Points;
 use crate::{Region, Stored, Tiling};
 
 /// Says, for each cell of a grid, which cell of a table it takes.
@@ -91,7 +94,7 @@ impl Gather {
         for (own, places) in self.lookups(cells) {
             lists.entry(axes[own]).or_default().push((own, places));
         }
-        Taken { bounds: self.project(cells), lists: lists.into_values().collect() }
+        Taken { bounds: self.project(cells), lists: lists.into_values().map(Points::new).collect() }
     }
 
     /// The smallest box of the table that holds what some cells of the grid take.
@@ -105,17 +108,13 @@ pub struct Taken {
     /// The smallest box that holds them.
     pub bounds: Region,
     /// The [lookups](Gather::lookups) that follow each axis of the grid.
-    lists: Vec<Vec<(usize, Vec<u64>)>>,
+    lists: Vec<Points>,
 }
 
 impl Taken {
     /// Whether a box has any of them.
     pub fn meets(&self, cells: &Region) -> bool {
-        let has_point = |lists: &Vec<(usize, Vec<u64>)>| {
-            let has = |x: usize| lists.iter().all(|(axis, at)| cells.0[*axis].contains(&at[x]));
-            (0..lists[0].1.len()).any(has)
-        };
-        self.bounds.meets(cells) && self.lists.iter().all(has_point)
+        self.bounds.meets(cells) && self.lists.iter().all(|points| points.any_in(cells))
     }
 
     /// The numbers of the tiles that have any, in a tiling of some part of the bounds.
