@@ -11,6 +11,9 @@ use crate::wire::Term;
 
 /// Levels of the tree in one block.
 const BLOCK_LEVELS: u32 = 3;
+/// The leaves below a total that are asked for at once: this many for each shard, or the least.
+const LEAVES_A_SHARD: u64 = 16;
+const LEAST_LEAVES: u64 = 256;
 
 /// The top of the block in which a term is evaluated. A brick's total is in no block.
 pub fn block(term: Term) -> Option<Subtree> {
@@ -25,6 +28,13 @@ pub fn block(term: Term) -> Option<Subtree> {
 /// Whether a term lies above the lowest blocks, and so may have any number of bricks below it.
 pub fn spans_blocks(term: Term) -> bool {
     block(term).is_some_and(|top| top.level > BLOCK_LEVELS)
+}
+
+/// Whether a total has more leaves than it takes to keep these shards busy. Each leaf that has been
+/// asked for holds memory, so the halves of such a total are made one after the other.
+pub fn is_wide(term: Term, shards: u32) -> bool {
+    let most = (LEAVES_A_SHARD * u64::from(shards)).max(LEAST_LEAVES);
+    matches!(term, Term::Total(subtree) if subtree.level > most.ilog2())
 }
 
 /// The term for a subtree's total.

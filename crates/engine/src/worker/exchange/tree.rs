@@ -294,9 +294,10 @@ impl<'a> ColumnTree<'a> {
         }
         let operands = terms::operands(&self.column, term);
         let is_large = self.reduction().is_some_and(|reduction| reduction.has_large_totals());
+        let is_wide = terms::is_wide(term, self.exchange.plan.layout().shard_count());
         let both = match operands {
             // Each total is held until its sibling has come, so large ones are made a block at a time.
-            [Some(earlier), Some(later)] if is_large && terms::spans_blocks(term) => {
+            [Some(earlier), Some(later)] if is_wide || is_large && terms::spans_blocks(term) => {
                 [Some(self.ask(earlier, asker).await?), Some(self.ask(later, asker).await?)]
             }
             _ => self.ask_both(operands, asker).await?,
