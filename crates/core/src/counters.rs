@@ -126,6 +126,8 @@ counters! {
     HalosFromRims = "halos_from_rims", Sum, IfCounted;
     /// Times that a node loaded a brick into memory, for all the passes of a scan.
     BricksLoaded = "bricks_loaded", Sum, IfCounted;
+    /// The part of the bytes written that was computed or imported bricks, and their parity.
+    BrickBytesWritten = "brick_bytes_written", Sum, IfCounted;
 }
 
 /// An amount for each [`Counter`]. One that was never counted is zero.

@@ -37,6 +37,11 @@ impl Catalog {
         self.write(change::CountPart { job, part, bytes }).await
     }
 
+    /// The same for all that any other job has stored so far, which counts as one part that grows.
+    pub async fn count_stored(&self, job: JobId, bytes: u64) -> Result<()> {
+        self.count_part(job, BrickId(0), bytes).await
+    }
+
     /// The cluster's space, and each user's.
     pub async fn usage(&self) -> Result<Usage> {
         self.read(read::Usage {}).await

@@ -8,6 +8,7 @@
 //! | Send each worker its assignment, and hear its reports | [`stage`], [`fan_out`] |
 //! | Compare the workers' results, and replace those that fail | [`tally`] |
 //! | Judge each worker, and count the job's attempts | [`roll`], [`budget`] |
+//! | Hold what it writes against its user's quota | [`quota`] |
 //! | Tell clients how the job stands | [`observers`], [`watch`], [`inspect`] |
 //!
 //! The coordinator holds nothing that matters: the job is in the catalog, and the work is on the
@@ -27,6 +28,7 @@ mod pace;
 mod place;
 mod precedent;
 mod protection;
+mod quota;
 mod revive;
 mod ring;
 mod roll;
@@ -90,16 +92,18 @@ impl Coordinator {
         }
         let (observers, handle) = Observers::new(job.fence);
         jobs.insert(job.id, handle.clone());
-        tokio::spawn(self.clone().drive(job, initial, observers));
+        tokio::spawn(self.clone().drive(job, initial, observers, handle.clone()));
         handle
     }
 
-    async fn drive(self, job: Job, initial: InitialState, observers: Observers) {
+    async fn drive(self, job: Job, initial: InitialState, observers: Observers, handle: JobHandle) {
         let (id, fence) = (job.id, job.fence);
         let output = &job.submission.program.output;
         let chunks = output.chunks_of(&output.region);
         // An upload needs no turn, since its client is what waits.
         let is_upload = job.submission.program.stages[0].op == Op::Upload;
+        // An upload's parts have been counted as they came.
+        let may_have_quota = !is_upload && !job.submission.is_admin;
         let placement = initial.first_source.as_ref().map(|located| &located.placement);
         let turn = (!is_upload).then(|| self.turns.join(&job, placement));
         let mut driver = JobDriver::new(self.local.clone(), job, initial, observers);
@@ -113,13 +117,17 @@ impl Coordinator {
             };
             match running.await {
                 Ok(ending) => ending,
-                Err(bug) => self.give_up(id, fence, bug, chunks).await,
+                Err(bug) => self.give_up(id, fence, bug, chunks.clone(), Stats::default()).await,
             }
         };
+        let exceeding = quota::until_exceeded(&self.local.catalog, id, &handle);
         let ending = tokio::select! {
             biased;
             ending = driving => ending,
             ending = self.dismissal(id, fence) => ending,
+            (refusal, stats) = exceeding, if may_have_quota => {
+                self.give_up(id, fence, refusal, chunks.clone(), stats).await
+            }
         };
         match ending {
             Ending::Ended(job) => {
@@ -133,10 +141,17 @@ impl Coordinator {
     }
 
     /// Fails a job whose driver has panicked or must not run, with all its `chunks` unfinished.
-    async fn give_up(&self, id: JobId, fence: u64, error: Error, chunks: Region) -> Ending {
+    async fn give_up(
+        &self,
+        id: JobId,
+        fence: u64,
+        error: Error,
+        chunks: Region,
+        stats: Stats,
+    ) -> Ending {
         let outcome = Outcome::Fail { error, unfinished: vec![chunks] };
         loop {
-            match self.local.catalog.finish(id, fence, outcome.clone(), Stats::default()).await {
+            match self.local.catalog.finish(id, fence, outcome.clone(), stats.clone()).await {
                 Ok(Verdict::Ended(job)) => return Ending::Ended(job),
                 Ok(Verdict::Stale(_) | Verdict::Fenced) => return Ending::TakenOver,
                 Err(_) => sleep(timeouts::JOB_POLL).await,

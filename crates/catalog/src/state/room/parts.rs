@@ -1,7 +1,7 @@
-//! Holding an open upload to its user's quota.
+//! Holding an open upload or a running job to its user's quota.
 //!
-//! It is admitted on an estimate, and may stay open for a day. So each part's true size is counted
-//! before any node stores it. The leader logs nothing for a user who has no quota.
+//! Both are admitted on an estimate. So each part of an upload is counted before any node stores it,
+//! and a job's stages as they are written. The leader logs nothing for a user who has no quota.
 
 use std::collections::BTreeMap;
 
@@ -40,11 +40,19 @@ impl CountPart {
 
         let total = running.parts.total_bytes + (bytes - counted);
         let promised = running.reservation.bytes;
+        if total <= promised && !submission.is_upload() {
+            return Ok(None);
+        }
+        let what = if submission.is_upload() {
+            format!("upload {job} compresses less")
+        } else {
+            format!("job {job} writes more")
+        };
         let taken = state.account(user).bytes.saturating_add(state.reserved_by(user) - promised);
         ensure!(
             total <= promised || taken.saturating_add(total) <= with_slack(quota),
             Full,
-            "upload {job} compresses less than expected: it takes {} so far, and {user:?} has {} \
+            "{what} than expected: it takes {} so far, and {user:?} has {} \
              left for it of a quota of {}; {}",
             ByteSize(total),
             ByteSize(quota.saturating_sub(taken)),
