@@ -1,5 +1,6 @@
 """Long jobs stay within a node's `--memory`."""
 
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -7,6 +8,7 @@ import numpy as np
 import halocline
 from conftest import started
 from test_bounds import peak_mib
+from test_http import Http
 
 
 def test_a_long_grouped_reduction_stays_within_the_memory_limit(tmp_path: Path) -> None:
@@ -29,3 +31,23 @@ def test_a_smoothing_and_a_scan_with_parity_stay_within_the_memory_limit(tmp_pat
         for name, plan in [("b", source.smooth(("lat", "lon"))), ("c", source.cumsum("time"))]:
             assert plan.submit(name, protect="parity").result(timeout=600).protection == "parity"
             assert peak_mib(cluster) <= 64 + 100
+
+
+def test_a_reduction_over_many_bricks_stays_within_the_memory_limit(tmp_path: Path) -> None:
+    flags = ["--threads", 1, "--memory", "128MiB", "--brick-bytes", 2048]
+    with started(tmp_path / "cluster", *flags) as cluster:
+        source = halocline.connect(cluster.dir).generate("a", {"time": 96_000, "x": 32}, (16, 32))
+        highest = source.max("time").submit("b").result(timeout=600)
+        assert peak_mib(cluster) <= 128 + 100
+        np.testing.assert_array_equal(highest.read(), np.fmax.reduce(source.read()))
+
+
+def test_many_large_plans_at_once_stay_within_the_memory_limit(tmp_path: Path) -> None:
+    with started(tmp_path / "cluster", "--threads", 1, "--memory", "512MiB") as cluster:
+        halocline.connect(cluster.dir).generate("a", {"time": 10, "lat": 10, "lon": 10})
+        http = Http(cluster.file["url"], cluster.file["token"])
+        pad = {"op": "pad", "dim": "lon", "before": 2_000_000, "after": 0, "mode": "wrap"}
+        with ThreadPoolExecutor(32) as pool:
+            plans = [{"source": "a", "steps": [pad]}] * 32
+            list(pool.map(lambda plan: http.ok("POST", "/v1/plan", plan), plans))
+        assert peak_mib(cluster) <= 512 + 100

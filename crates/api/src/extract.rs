@@ -87,7 +87,7 @@ impl<T: DeserializeOwned + Send + 'static, const LIMIT: u64> FromRequest<Api>
             request.extensions().get::<User>().map(|user| user.name.clone()).unwrap_or_default();
         let (bytes, room) = body::receive(api, &user, request.into_body(), LIMIT).await?;
         let is_small = room.is_none();
-        let room = room.unwrap_or_default().and(api.room.own.for_parsing(&bytes).await);
+        let room = room.unwrap_or_default().and(api.room.own.for_parsing(&user, &bytes).await);
         let json = if bytes.is_empty() { Bytes::from_static(b"{}") } else { bytes.into() };
         let text = json.clone();
         let value = if is_small { parse(&text) } else { blocking(move || parse(&text)).await };

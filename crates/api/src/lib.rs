@@ -21,6 +21,7 @@ mod routes;
 mod server;
 mod sessions;
 mod synthetic;
+mod turns;
 mod unread;
 
 use std::{panic::resume_unwind, sync::Arc};

@@ -1,7 +1,7 @@
 //! The memory that requests wait for.
 //!
-//! A request takes room for its body, then for what that becomes when parsed, and then for the labels
-//! that it plans with. It may then wait for a witness, which has budgets of its own for the last two.
+//! A request takes room for its body, then for what that becomes when parsed, and then its turns and
+//! room to plan. It may then wait for a witness, which has its own of all but the first.
 //! Nothing waits in the other direction, so no wait can close a circle.
 
 use std::{collections::HashMap, sync::Arc};
@@ -11,7 +11,10 @@ use halocline_core::{Labels, Result};
 use halocline_engine::{Budget, Engine, Reservation};
 use parking_lot::Mutex;
 
-use crate::loan::Loan;
+use crate::{
+    loan::Loan,
+    turns::{Turn, Turns, UserTurns},
+};
 
 /// Work that takes no more than this never waits for room, unless it is for cells.
 pub const FREE_BYTES: u64 = 1 << 20;
@@ -19,20 +22,48 @@ pub const FREE_BYTES: u64 = 1 << 20;
 const VALUE_BYTES: u64 = 400;
 /// About how many copies of some text or some labels a request holds at once.
 const COPIES: u64 = 3;
+/// The plans of one user that a workspace makes at once, and those of all users.
+const PLANS_A_USER: usize = 1;
+const PLANS_AT_ONCE: usize = 8;
+/// The plans of one user that a node has in hand, made or not, while it asks their witnesses.
+const UNCONFIRMED_PLANS: usize = 8;
 
 pub struct Room {
     engine: Engine,
     /// What each user may hold of the node's memory for bodies and answers.
-    shares: Mutex<HashMap<String, Arc<Budget>>>,
+    shares: Shares,
+    /// Taken before a plan's witnesses are asked, and held until they have answered.
+    pub unconfirmed: UserTurns,
     /// For this node's own requests.
     pub own: Workspace,
     /// For those that it repeats as a witness.
     pub witness: Workspace,
 }
 
+/// A budget of the same size for each user.
+struct Shares {
+    bytes: u64,
+    users: Mutex<HashMap<String, Arc<Budget>>>,
+}
+
+impl Shares {
+    fn new(bytes: u64) -> Self {
+        Self { bytes, users: Mutex::default() }
+    }
+
+    fn of(&self, user: &str) -> Arc<Budget> {
+        let new = || Arc::new(Budget::new(self.bytes));
+        self.users.lock().entry(user.into()).or_insert_with(new).clone()
+    }
+}
+
 pub struct Workspace {
+    /// What each user may hold of `parsed`, as their plans do while they wait for a turn.
+    users_parsed: Shares,
     parsed: Budget,
     labels: Budget,
+    users_plans: UserTurns,
+    plans: Turns,
 }
 
 async fn reserve_unless_small(budget: &Budget, bytes: u64) -> Reservation {
@@ -42,36 +73,48 @@ async fn reserve_unless_small(budget: &Budget, bytes: u64) -> Reservation {
 impl Workspace {
     fn new(engine: &Engine) -> Self {
         let eighth = || Budget::new(engine.memory_bytes() / 8);
-        Self { parsed: eighth(), labels: eighth() }
+        let (users_plans, plans) = (UserTurns::new(PLANS_A_USER), Turns::new(PLANS_AT_ONCE));
+        let users_parsed = Shares::new(engine.memory_bytes() / 16);
+        Self { users_parsed, parsed: eighth(), labels: eighth(), users_plans, plans }
     }
 
     /// Waits for room to parse some JSON, or a message that holds some.
-    pub async fn for_parsing(&self, text: &[u8]) -> Reservation {
+    pub async fn for_parsing(&self, user: &str, text: &[u8]) -> Reservation {
         let values = memchr::memchr_iter(b',', text).count() as u64;
-        reserve_unless_small(&self.parsed, COPIES * text.len() as u64 + VALUE_BYTES * values).await
+        let bytes = COPIES * text.len() as u64 + VALUE_BYTES * values;
+        let share = reserve_unless_small(&self.users_parsed.of(user), bytes).await;
+        share.and(reserve_unless_small(&self.parsed, bytes).await)
     }
 
     /// Waits for room to plan with these versions' labels. It holds none of them while it waits.
-    pub async fn for_planning(&self, engine: &Engine, versions: &[Version]) -> Result<Reservation> {
+    /// The turns are to be kept until the plan has been made.
+    pub async fn for_planning(
+        &self,
+        engine: &Engine,
+        user: &str,
+        versions: &[Version],
+    ) -> Result<(Reservation, [Turn; 2])> {
+        let turn = self.users_plans.take(user).await;
         let mut bytes = 0;
         for version in versions {
             bytes += engine.catalog().labels(&version.labels).await?.memory_bytes();
         }
-        Ok(reserve_unless_small(&self.labels, COPIES * bytes).await)
+        let room = reserve_unless_small(&self.labels, COPIES * bytes).await;
+        Ok((room, [turn, self.plans.take().await]))
     }
 }
 
 impl Room {
     pub fn new(engine: Engine) -> Self {
         let (own, witness) = (Workspace::new(&engine), Workspace::new(&engine));
-        Self { engine, shares: Mutex::default(), own, witness }
+        let unconfirmed = UserTurns::new(UNCONFIRMED_PLANS);
+        Self { shares: Shares::new(engine.memory_bytes() / 4), engine, unconfirmed, own, witness }
     }
 
     /// Waits for room for a body or an answer. Each user queues for their own share first, which
     /// a slow client may hold for as long as it likes.
     pub async fn for_client(&self, user: &str, bytes: u64) -> Loan {
-        let new = || Arc::new(Budget::new(self.engine.memory_bytes() / 4));
-        let share = self.shares.lock().entry(user.into()).or_insert_with(new).clone();
+        let share = self.shares.of(user);
         let bytes = bytes.min(share.bytes());
         Loan::take(&self.engine, share.reserve(bytes).await, bytes).await
     }

@@ -1,13 +1,13 @@
 //! Opening a plan's sources, and planning it.
 
 use axum::{
-    Json,
+    Extension, Json,
     extract::State,
     http::{HeaderMap, header},
 };
 use bytes::Bytes;
 use futures::future::try_join_all;
-use halocline_catalog::Version;
+use halocline_catalog::{User, Version};
 use halocline_core::{
     Digest, ErrorKind, Labels, Region, Result, Step, drop_ranges, ensure, error, limits,
 };
@@ -89,11 +89,12 @@ fn asked(plan: &Plan) -> Result<Vec<(&str, Option<u64>)>> {
 ///
 /// It uses versions that this node has seen before if it can, which saves two round trips. One of
 /// them may have gone, which submitting the job finds out.
-pub async fn prepare(api: &Api, plan: &Plan, json: Bytes) -> Result<Prepared> {
+pub async fn prepare(api: &Api, user: &str, plan: &Plan, json: Bytes) -> Result<Prepared> {
+    let _turn = api.room.unconfirmed.take(user).await;
     let confirmed = async |opened: Vec<Version>| {
         let pins = opened.iter().map(Pin::of).collect();
-        let task = Task::Plan { json: json.clone(), pins, detail: None };
-        task.confirm(api, prepare_on(api, &api.room.own, plan, opened, false)).await
+        let task = Task::Plan { user: user.into(), json: json.clone(), pins, detail: None };
+        task.confirm(api, prepare_on(api, &api.room.own, user, plan, opened, false)).await
     };
     let recall = |&(name, number): &(&str, Option<u64>)| api.catalog().recall(name, number?);
     if let Some(recalled) = asked(plan)?.iter().map(recall).collect() {
@@ -115,6 +116,7 @@ async fn open(api: &Api, plan: &Plan) -> Result<Vec<Version>> {
 /// Does a [`Task::Plan`] as a witness.
 pub async fn repeat(
     api: &Api,
+    user: &str,
     json: Bytes,
     pins: &[Pin],
     detail: Option<Detail>,
@@ -133,7 +135,8 @@ pub async fn repeat(
     let plan = Plan { source, version, steps };
     let opened = try_join_all(pins.iter().map(|pin| pin.open(api))).await?;
     let with_labels = detail.is_some_and(|detail| detail.labels);
-    let (prepared, hash) = prepare_on(api, &api.room.witness, &plan, opened, with_labels).await?;
+    let (prepared, hash) =
+        prepare_on(api, &api.room.witness, user, &plan, opened, with_labels).await?;
     match detail {
         None => Ok(hash),
         Some(detail) => Ok(answer(prepared, detail).await?.1),
@@ -145,6 +148,7 @@ pub async fn repeat(
 async fn prepare_on(
     api: &Api,
     workspace: &Workspace,
+    user: &str,
     plan: &Plan,
     opened: Vec<Version>,
     with_labels: bool,
@@ -165,11 +169,13 @@ async fn prepare_on(
     let with_labels = with_labels
         || halocline_planner::needs_labels(&steps)
         || halocline_planner::may_drop_units(&steps);
-    let room =
-        workspace.for_planning(&api.engine, if with_labels { &versions } else { &[] }).await?;
+    let (room, turns) = workspace
+        .for_planning(&api.engine, user, if with_labels { &versions } else { &[] })
+        .await?;
     let sources = try_join_all(versions.iter().map(|own| source(api, own, with_labels))).await?;
     let (is_quick, copies) = (!with_labels && steps.len() <= FEW_STEPS, api.catalog().copies());
     let plan = move || {
+        let _turns = turns;
         let calculation = halocline_planner::plan(&sources, &steps, copies)?;
         let Calculation { formulas, output, labels, .. } = &calculation;
         let hash = Digest::of_value(&(hash_as_json(&steps), formulas, output, labels));
@@ -272,6 +278,7 @@ pub struct Detail {
     responses((status = OK, body = Planned)))]
 pub async fn plan(
     State(api): State<Api>,
+    Extension(User { name: user, .. }): Extension<User>,
     Query(detail): Query<Detail>,
     Verbatim { value: plan, json, room: _room }: Verbatim<Plan, PLAN_JSON>,
 ) -> Reply<Json<Planned>> {
@@ -279,11 +286,16 @@ pub async fn plan(
     ensure!(labels || !detail.dates, Invalid, "dates are a part of labels; add labels=true");
     ensure!(labels || !detail.hashes, Invalid, "hashes are made from labels; add labels=true");
     let opened = open(&api, &plan).await?;
+    let _turn = api.room.unconfirmed.take(&user).await;
     // A client may put these labels into its next plan, or into an upload.
-    let task =
-        Task::Plan { json, pins: opened.iter().map(Pin::of).collect(), detail: Some(detail) };
+    let task = Task::Plan {
+        user: user.clone(),
+        json,
+        pins: opened.iter().map(Pin::of).collect(),
+        detail: Some(detail),
+    };
     let own = async {
-        let (prepared, _) = prepare_on(&api, &api.room.own, &plan, opened, labels).await?;
+        let (prepared, _) = prepare_on(&api, &api.room.own, &user, &plan, opened, labels).await?;
         answer(prepared, detail).await
     };
     let (planned, _room) = task.confirm(&api, own).await?;

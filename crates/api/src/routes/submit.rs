@@ -140,12 +140,13 @@ pub fn new_schema(
 /// that its labels take is added to `room`.
 async fn derived(
     api: &Api,
+    user: &User,
     plan: Plan,
     json: Bytes,
     is_named: bool,
     room: &mut Reservation,
 ) -> Result<(Origin, Work)> {
-    let prepared = prepare(api, &plan, json).await?;
+    let prepared = prepare(api, &user.name, &plan, json).await?;
     if !is_named {
         prepared.check_small()?;
     }
@@ -207,7 +208,8 @@ pub async fn submit(
     let ttl = ttl_if_given(ttl)?;
     output.as_deref().map(check_output).transpose()?;
     let prepared =
-        derived(&api, Plan { source, version, steps }, json, output.is_some(), &mut room).await;
+        derived(&api, &user, Plan { source, version, steps }, json, output.is_some(), &mut room)
+            .await;
     let output = output.unwrap_or_else(|| unnamed(&user.name, &request_id));
     let overwrite = Overwrite::asked(overwrite);
     let order = Order {
@@ -273,7 +275,7 @@ pub async fn resubmit(
     let earlier = api.catalog().job(JobId(id)).await?;
     earlier.check_user(&user)?;
     let first = earlier.submission.clone();
-    let mut room = api.room.own.for_parsing(first.description.as_bytes()).await;
+    let mut room = api.room.own.for_parsing(&user.name, first.description.as_bytes()).await;
     let origin = present::origin(&first.description)?;
     let prepared = match origin {
         // Its description says how the version was first made, perhaps from other cells.
@@ -286,7 +288,7 @@ pub async fn resubmit(
         }
         Origin::Derive { source, version, steps, .. } => {
             let plan = Plan { source, version: Some(version), steps };
-            derived(&api, plan, first.description.into(), true, &mut room).await
+            derived(&api, &user, plan, first.description.into(), true, &mut room).await
         }
         Origin::Generate { seed, field } => {
             generated(&api, first.program.output, field, seed).await

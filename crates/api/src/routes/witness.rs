@@ -26,7 +26,7 @@ const RELEASE: &str = env!("CARGO_PKG_VERSION");
 /// How long a witness may take before another is asked too, and how much longer for each KiB.
 const TIMEOUT: Duration = Duration::from_millis(50);
 const TIMEOUT_PER_KIB: Duration = Duration::from_micros(100);
-/// The tasks that a node does for others at once.
+/// The tasks that a node does for others at once, besides plans, which have turns of their own.
 const TASKS_AT_ONCE: usize = 16;
 
 /// One version of an array, so that a commit meanwhile cannot make two nodes differ.
@@ -40,7 +40,7 @@ pub struct Pin {
 #[derive(Serialize, Deserialize)]
 pub enum Task {
     /// Plans the steps in this JSON. With `detail`, the result is the answer to `POST /v1/plan`.
-    Plan { json: Bytes, pins: Vec<Pin>, detail: Option<Detail> },
+    Plan { user: String, json: Bytes, pins: Vec<Pin>, detail: Option<Detail> },
     /// Makes the labels of a generated array.
     Generate { schema: Schema, field: Field },
     /// Parses an upload's attributes from their JSON.
@@ -84,7 +84,9 @@ impl Task {
 
     async fn repeat(self, api: &Api) -> Result<Digest> {
         match self {
-            Self::Plan { json, pins, detail } => plans::repeat(api, json, &pins, detail).await,
+            Self::Plan { user, json, pins, detail } => {
+                plans::repeat(api, &user, json, &pins, detail).await
+            }
             Self::Generate { schema, field } => Ok(submit::synthetic_labels(schema, field).await.1),
             Self::Attributes(texts) => uploads::repeat(&texts),
             Self::Edit { base, addition } => Ok(addition.fit(api, base.open(api).await?).await?.1),
@@ -136,8 +138,9 @@ async fn answer(api: &Api, turns: &Semaphore, question: &[u8]) -> Result<Digest>
         // Slow storage must not hold up plans, so these wait only for the gateway's own threads.
         Question::Files(check) => return api.gateway.repeat(&check).await,
     };
-    let _room = api.room.witness.for_parsing(question).await;
-    let _turn = turns.acquire().await;
+    let planner = if let Task::Plan { user, .. } = &task { Some(&user[..]) } else { None };
+    let _room = api.room.witness.for_parsing(planner.unwrap_or_default(), question).await;
+    let _turn = if planner.is_some() { None } else { Some(turns.acquire().await) };
     match panics::contain(task.repeat(api)).await.flatten() {
         // To refuse what the other node accepted is a result too, and counts as a vote.
         Err(refusal) if matches!(refusal.kind, ErrorKind::Invalid | ErrorKind::Internal) => {

@@ -1,0 +1,53 @@
+"""One user takes no more than their share of the disks, or of a node's turns at planning."""
+
+import json
+import time
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import halocline
+from conftest import Cluster, started
+from secure import tls_connection
+
+
+def test_a_job_is_stopped_once_its_stages_have_passed_the_quota(tmp_path: Path) -> None:
+    with started(tmp_path / "cluster", "--threads", 1, "--brick-bytes", "1MiB") as cluster:
+        admin = halocline.connect(cluster.dir)
+        ann = halocline.connect(cluster.dir, token=admin.create_token("ann"))
+        noise = ann.put("noise", np.random.default_rng(0).random((256, 256)), ("y", "x"))
+        # The job is expected to compress like the version that it replaces.
+        ann.put("result", np.zeros((2048, 2048)), ("y", "x"))
+        admin.set_quota("ann", 16 << 20)
+        members = noise.expand_dims(member=1500).cumsum("member")
+        job = members.smooth(("y", "x"), passes=64).submit("result", overwrite=True)
+        with pytest.raises(halocline.JobFailed, match="writes more than expected"):
+            job.result(timeout=600)
+        assert ann["result"].version == 1
+
+
+def test_one_users_slow_plans_hold_up_nobody_else(own_cluster: Cluster) -> None:
+    admin = halocline.connect(own_cluster.dir)
+    admin.generate("long", {"time": 40_000, "station": 2})
+    admin.generate("tiny", {"time": 10})
+    tokens = {user: admin.create_token(user) for user in ["ann", "bo"]}
+    urls = [node["url"] for node in own_cluster.file["nodes"]]
+    months = [{"op": "coordinate", "name": "time.month"}, {"op": "open", "source": "long"}]
+    plans = {
+        "ann": {"source": "long", "steps": months * 128},
+        "bo": {"source": "tiny", "steps": months[:1]},
+    }
+    with ExitStack() as stack:
+        for user in ["ann"] * 16 + ["bo"]:
+            if user == "bo":
+                time.sleep(1)
+            for url in urls:
+                connection = stack.enter_context(closing(tls_connection(url)))
+                headers = {"Authorization": f"Bearer {tokens[user]}"}
+                connection.request("POST", "/v1/plan", json.dumps(plans[user]), headers)
+                if user == "bo":
+                    # With their witnesses, ann's plans need hours of a core.
+                    connection.sock.settimeout(60)
+                    assert connection.getresponse().status == 200
