@@ -45,5 +45,4 @@ Jobs go on. A mean over the large array took 5.9, 8.3 and 8.9 s alone, and 9.4, 
 
 - A restore reads each pack four times: once to check it, and once on each replica. One reading that the replicas share should make it about twice as fast from a bucket.
 - A version keeps its number of shards, and comes back with copies even if it had parity.
-- Nothing prunes a place. Without `--verify`, a backup does not notice that a pack which it leaves out has rotted.
-- The simulator runs no backups. Faults are tested on real processes, in `python/tests/test_cluster_backups.py`.
+- Nothing prunes a place.

@@ -25,13 +25,15 @@ STORED = Path(__file__).parent / "stored" / "backups"
 
 
 @contextmanager
-def site_at(folder: Path, name: str, bucket: str = "", nodes: int = 5) -> Iterator[Site]:
+def site_at(
+    folder: Path, name: str, bucket: str = "", nodes: int = 5, brick_bytes: int = 1 << 17
+) -> Iterator[Site]:
     """A cluster that may write in `folder`, apart from `kept` there."""
     own = location(folder, write=True)
     kept = location(folder / "kept")
     (folder / "kept").mkdir(exist_ok=True)
     (locations := folder / f"{name}.toml").write_text(own + kept + bucket)
-    flags = ("--locations", locations, "--brick-bytes", 1 << 17, "--copies", min(nodes, 3))
+    flags = ("--locations", locations, "--brick-bytes", brick_bytes, "--copies", min(nodes, 3))
     with (
         started(folder / name, *flags, nodes=nodes) as cluster,
         halocline.connect(cluster.dir) as client,
@@ -113,7 +115,8 @@ def test_a_restore_brings_back_names_versions_owners_and_bits(old: Site) -> None
         for name in ["heat", "old", "sst"]:
             assert record(new, name) == record(old, name)
             assert_full_copies(new, name)
-        assert new.client["mean"].version == 2
+        (mean,) = ask(new, "versions", "mean")
+        assert (mean["version"] > 10**12, mean["restored_from"]) == (True, 1)
         assert_same(new.client["mean"].read(), old.client["mean"].read())
         assert [array.name for array in new.client.list()] == ["heat", "mean", "sst"]
         assert re.search(r"heat +ana .* [89]d", new.cluster.run("du").stdout)
@@ -145,6 +148,27 @@ def test_a_second_backup_copies_about_what_changed(tmp_path: Path) -> None:
         assert_same(site.client["sst"].read(), data[:400].values)
 
 
+def test_an_append_that_begins_a_tile_copies_little_if_time_is_last(tmp_path: Path) -> None:
+    url, data = f"file://{tmp_path}/vault", sea(385, 100, 200).transpose("lat", "lon", "time")
+    with site_at(tmp_path, "lab", nodes=1, brick_bytes=1 << 26) as site:
+        site.client.put("sst", data[..., :384], chunks={"time": 512, "lat": 100, "lon": 200})
+        first = ask(site, "backup", url)
+        site.client.put("sst", data[..., 384:], append_dim="time")
+        assert 0 < ask(site, "backup", url)["bytes_copied"] < first["bytes_copied"] / 5
+
+
+def test_no_record_grows_with_the_plans_of_all_a_names_versions(tmp_path: Path) -> None:
+    with site_at(tmp_path, "lab", nodes=1) as site:
+        data, largest = sea(2), []
+        plan = (site.client.put("sst", data) * data[0].drop_vars("time")).sum(["lat", "lon"])
+        for _ in range(3):
+            plan.submit("index").result()
+            site.cluster.run("backup", f"file://{tmp_path}/vault")
+            largest.append(max(it.stat().st_size for it in tmp_path.glob("vault/records/*/*")))
+        assert largest[0] > 10_000
+        assert largest[2] < 1.1 * largest[0]
+
+
 def flip(path: Path) -> None:
     data = bytearray(path.read_bytes())
     data[len(data) // 2] ^= 0x40
@@ -170,12 +194,12 @@ def test_a_later_backup_mends_what_is_missing_and_can_find_what_is_damaged(old: 
     shutil.copytree(old.folder / "vault", vault := old.path())
     flip(victim := max(vault.glob("packs/*/*")))
     url = f"file://{vault}"
-    assert str(victim) in refusal(old, "backup", url, "--verify")
+    assert str(victim) in refusal(old, "backup", url)
     message = refusal(old, "restore-backup", url, "--check")
     found = re.search(r"backup 2-\w+ .* is unfinished.* --backup (1-\w+)", message)
     assert found, message
     victim.unlink()
-    old.cluster.run("backup", url)
+    old.cluster.run("backup", url, "--verify")
     old.cluster.run("restore-backup", url, "--check", "--backup", found[1])
 
 
@@ -259,7 +283,9 @@ def test_both_go_on_through_a_purge_and_the_loss_of_two_nodes(minio: str, tmp_pa
                 assert_full_copies(new, name)
 
 
-def test_a_backup_of_format_1_is_restored_and_a_later_format_is_refused(tmp_path: Path) -> None:
+def test_a_backup_of_format_1_is_restored_and_built_on_and_a_later_format_is_refused(
+    tmp_path: Path,
+) -> None:
     with tarfile.open(STORED / "format-1.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
     with site_at(tmp_path, "lab") as site:
@@ -269,5 +295,14 @@ def test_a_backup_of_format_1_is_restored_and_a_later_format_is_refused(tmp_path
         assert_same(site.client["sst"].read(), cells)
         assert_same(site.client["heat"].read(), cells.cumsum(0))
         assert site.client["sst"].attrs["units"] == "degC"
-        (tmp_path / "vault" / "halocline-backup").write_text("Halocline backup, format 2\n")
-        assert "have format 2" in refusal(site, "restore-backup", url)
+
+        site.client.put("new", cells + 1, ["time", "x"])
+        before = [record(site, name) for name in ["heat", "new", "sst"]]
+        packs = len(list(tmp_path.glob("vault/packs/*/*")))
+        site.cluster.run("backup", url)
+        assert len(list(tmp_path.glob("vault/packs/*/*"))) == packs + 1
+    with site_at(tmp_path, "next") as site:
+        site.cluster.run("restore-backup", url)
+        assert [record(site, name) for name in ["heat", "new", "sst"]] == before
+        (tmp_path / "vault" / "halocline-backup").write_text("Halocline backup, format 3\n")
+        assert "have format 3" in refusal(site, "restore-backup", url)

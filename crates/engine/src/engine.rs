@@ -66,7 +66,7 @@ impl Engine {
             Ingest::start(local.clone(), coordinator.clone(), reader.clone(), outside.clone());
         Ok(Self(Arc::new(Parts {
             worker,
-            backups: Backups::new(local.clone(), ingest.clone(), coordinator.clone(), outside),
+            backups: Backups::new(local.clone(), coordinator.clone(), outside),
             ingest,
             probe: Probe {
                 platform: local.platform.clone(),

@@ -109,8 +109,12 @@ impl Engine {
                 reply(call, |call| self.worker.serve_imported(call)).await
             }
             Message::Perform(call) => reply(call, |call| self.ingest.perform(call)).await,
+            Message::BeginBackup(call) => reply(call, |call| self.backups.begin_backup(call)).await,
+            Message::SeePlace(call) => reply(call, |call| self.backups.see_place(call)).await,
+            Message::OpenBackup(call) => reply(call, |call| self.backups.open_backup(call)).await,
             Message::SaveBrick(call) => reply(call, |call| self.backups.save_brick(call)).await,
             Message::CheckSaved(call) => reply(call, |call| self.backups.check_saved(call)).await,
+            Message::CheckRecord(call) => reply(call, |call| self.backups.check_record(call)).await,
             Message::Check(call) => reply(call, |call| self.replicator.check(call)).await,
             Message::RunTest(call) => reply(call, |call| self.probe.run_here(call.test)).await,
             Message::GetFiller(call) => {

@@ -115,6 +115,12 @@ pub const WITNESS_POLL: Duration = millis(100);
 pub const CHORE: Duration = seconds(600);
 /// The pause before a chore that has failed is given to another node.
 pub const CHORE_RETRY: Duration = millis(500);
+/// How long the storage of backups may answer none of a node's calls. A bucket's client gives up sooner.
+pub const STORAGE_SILENCE: Duration = seconds(60);
+/// The same while large files are on their way, and how long a silence is remembered.
+pub const STORAGE_BUSY: Duration = seconds(300);
+/// How long a call waits for storage that has lately been silent.
+pub const STORAGE_GLANCE: Duration = seconds(5);
 /// How long a restore waits for one of its jobs before it asks again.
 pub const RESTORE_WATCH: Duration = seconds(5);
 

@@ -1,6 +1,10 @@
 //! Running the engine's backups and restores, and giving them their files.
 
-use std::{io, path::Path, time::Duration};
+use std::{
+    io,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -10,9 +14,6 @@ use halocline_formats::files::{Files, fault};
 use halocline_protocol::model::{Backup, NewBackup, RestoreBackup};
 
 use crate::{Gateway, places::Places};
-
-/// Far above any file of a backup. No more is read of one, which then fails its checksum.
-const MOST_BYTES: u64 = 256 << 20;
 
 impl Gateway {
     /// Starts a backup unless it is running here, and waits a while for its end.
@@ -51,7 +52,7 @@ impl Gateway {
         url: String,
         work: impl FnOnce(&Places, &Path) -> io::Result<T> + Send + 'static,
     ) -> BoxFuture<'static, Result<T>> {
-        self.blocking(move |gateway| {
+        self.blocking_at(&PathBuf::from(&url), move |gateway| {
             work(&gateway.places, Path::new(&url)).map_err(|cause| {
                 fault(&cause).reworded(|it| format!("cannot {verb} {url}: {it}")).caused_by(cause)
             })
@@ -64,10 +65,8 @@ impl Depot for Gateway {
         self.at("read", url, |places, url| Ok(places.open(url)?.map(|file| file.size())))
     }
 
-    fn read(&self, url: String) -> BoxFuture<'static, Result<Option<Bytes>>> {
-        self.at("read", url, |places, url| {
-            places.open(url)?.map(|it| it.read(0, it.size().min(MOST_BYTES) as usize)).transpose()
-        })
+    fn read(&self, url: String, most_bytes: u64) -> BoxFuture<'static, Result<Option<Bytes>>> {
+        self.at("read", url, move |places, url| places.get(url, most_bytes))
     }
 
     fn add(&self, url: String, bytes: Bytes) -> BoxFuture<'static, Result<()>> {

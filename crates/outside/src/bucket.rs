@@ -256,6 +256,14 @@ impl Files for Bucket {
 }
 
 impl Place for Bucket {
+    fn read_made(&self, path: &Path, most_bytes: u64) -> io::Result<Option<Bytes>> {
+        let read = |object: Arc<dyn Blob>| match object.size().min(most_bytes) {
+            0 => Ok(Bytes::new()),
+            len => self.run(self.clients().reader.get_range(&self.key(path)?, 0..len)),
+        };
+        self.open(path)?.map(read).transpose()
+    }
+
     fn create(&self, path: &Path, bytes: Bytes) -> io::Result<bool> {
         let key = self.key(path)?;
         let put =

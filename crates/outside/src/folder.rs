@@ -4,7 +4,8 @@
 //! and it is then opened beneath the folder, so a link that is swapped in meanwhile is refused too.
 
 use std::{
-    io::{self, Write},
+    fs::File,
+    io::{self, Read, Write},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -62,15 +63,19 @@ impl Folder {
         }
         Ok(path.to_owned())
     }
-}
 
-impl Files for Folder {
-    fn open(&self, path: &Path) -> io::Result<Option<Arc<dyn Blob>>> {
+    fn file(&self, path: &Path) -> io::Result<Option<File>> {
         let (root, path) = self.enter(path)?;
         if !if_there(root.metadata(&path))?.is_some_and(|found| found.is_file()) {
             return Ok(None);
         }
-        Ok(Some(Arc::new(LocalFile::new(root.open(path)?.into_std())?)))
+        Ok(Some(root.open(path)?.into_std()))
+    }
+}
+
+impl Files for Folder {
+    fn open(&self, path: &Path) -> io::Result<Option<Arc<dyn Blob>>> {
+        self.file(path)?.map(|file| Ok(Arc::new(LocalFile::new(file)?) as _)).transpose()
     }
 
     fn list(&self, folder: &Path) -> io::Result<Vec<Entry>> {
@@ -95,6 +100,12 @@ impl Files for Folder {
 }
 
 impl Place for Folder {
+    fn read_made(&self, path: &Path, most_bytes: u64) -> io::Result<Option<Bytes>> {
+        let Some(mut file) = self.file(path)? else { return Ok(None) };
+        let mut bytes = vec![0; file.metadata()?.len().min(most_bytes) as usize];
+        file.read_exact(&mut bytes).map(|()| Some(bytes.into()))
+    }
+
     fn create(&self, path: &Path, bytes: Bytes) -> io::Result<bool> {
         let (root, path) = self.enter(path)?;
         self.check_writable(&path)?;

@@ -109,10 +109,7 @@ fn path(url: &Path, name: &str) -> PathBuf {
 
 /// The text of a mark, which is empty if there is none.
 fn read(places: &Places, path: &Path) -> io::Result<Bytes> {
-    match places.open(path)? {
-        Some(file) => file.read(0, file.size().min(MOST_BYTES) as usize),
-        None => Ok(Bytes::new()),
-    }
+    Ok(places.get(path, MOST_BYTES)?.unwrap_or_default())
 }
 
 /// Whether a place holds nothing, or only what a node left that died as it made the mark.

@@ -18,6 +18,10 @@ use crate::{Locations, bucket::Bucket, config::Target, folder::Folder};
 pub trait Place: Files {
     /// Makes a whole, durable file. False if there is one already, which is left as it is.
     fn create(&self, path: &Path, bytes: Bytes) -> io::Result<bool>;
+
+    /// A file that [`Self::create`] made, or its first so many bytes. Its state is not watched, since
+    /// that may still change after it has appeared, though its bytes do not.
+    fn read_made(&self, path: &Path, most_bytes: u64) -> io::Result<Option<Bytes>>;
 }
 
 struct Allowed {
@@ -104,19 +108,19 @@ impl Places {
         self.check_writable(url)?;
         let (Allowed { place, .. }, path) = self.find(url)?;
         // Some S3 servers ignore the condition on a write, so it is not enough to rely on that.
-        let mut found = place.open(path)?;
-        if found.is_none() {
-            if place.create(path, bytes.clone())? {
-                return Ok(true);
-            }
-            found = place.open(path)?;
+        let compare = || {
+            let found = place.read_made(path, bytes.len() as u64 + 1)?;
+            io::Result::Ok(found.map(|found| found == bytes))
+        };
+        match compare()? {
+            Some(is_same) => Ok(is_same),
+            None => Ok(place.create(path, bytes.clone())? || compare()? == Some(true)),
         }
-        match found {
-            Some(file) if file.size() == bytes.len() as u64 => {
-                Ok(file.read(0, bytes.len())? == bytes)
-            }
-            _ => Ok(false),
-        }
+    }
+
+    /// A file that was [put](Self::put), or its first so many bytes.
+    pub fn get(&self, url: &Path, most_bytes: u64) -> io::Result<Option<Bytes>> {
+        self.find(url).and_then(|(allowed, path)| allowed.place.read_made(path, most_bytes))
     }
 }
 
@@ -168,6 +172,47 @@ mod tests {
         some.list(&url).unwrap();
         drop(wanted);
         assert!(some.list(&url).is_err() && all.list(&url).is_ok());
+    }
+
+    /// A folder in which another writer removes its draft of a file just after that has been opened.
+    struct Raced(Folder);
+
+    impl Files for Raced {
+        fn open(&self, path: &Path) -> io::Result<Option<Arc<dyn Blob>>> {
+            let file = self.0.open(path);
+            // It changes the file's state as that removal does, however coarse the clock is.
+            fs::File::open(self.0.root.join(path))?.set_modified(std::time::UNIX_EPOCH)?;
+            file
+        }
+
+        fn list(&self, folder: &Path) -> io::Result<Vec<Entry>> {
+            self.0.list(folder)
+        }
+
+        fn resolve(&self, folder: &Path) -> io::Result<PathBuf> {
+            self.0.resolve(folder)
+        }
+    }
+
+    impl Place for Raced {
+        fn create(&self, path: &Path, bytes: Bytes) -> io::Result<bool> {
+            self.0.create(path, bytes)
+        }
+
+        fn read_made(&self, path: &Path, most_bytes: u64) -> io::Result<Option<Bytes>> {
+            self.0.read_made(path, most_bytes)
+        }
+    }
+
+    #[test]
+    fn a_file_that_another_writer_has_just_made_is_not_taken_for_a_changing_one() {
+        let top = tempfile::tempdir().unwrap();
+        fs::write(top.path().join("a"), "12").unwrap();
+        let place = Box::new(Raced(Folder { root: top.path().into(), all: Vec::new() }));
+        let all = Arc::new([Allowed { url: "file:/top".into(), is_writable: true, place }]);
+        let (places, url) = (Places { all, abandoned: <_>::default() }, Path::new("file:/top/a"));
+        assert!(places.put(url, "12".into()).unwrap() && !places.put(url, "1".into()).unwrap());
+        assert_eq!(places.get(url, 1).unwrap().unwrap(), "1");
     }
 
     #[tokio::test]

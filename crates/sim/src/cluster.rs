@@ -24,7 +24,7 @@ use halocline_platform::{
 };
 use tracing::{info, info_span};
 
-use crate::{files::Files, node::Process};
+use crate::{Storage, files::Files, node::Process};
 
 /// Ticks are short while messages flow, since a message may be up to one tick late.
 const TICKS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(64)];
@@ -51,6 +51,9 @@ pub const DISK_SEEDS: Range<u64> = 700_000_000..800_000_000;
 /// Those whose nodes have two, so that no majority of disks hides a wrong choice among them. Their
 /// checks also excuse less.
 pub const TWO_DISK_SEEDS: Range<u64> = 660_000_000..670_000_000;
+
+/// The seeds in each thousand million that back a cluster up, and restore it on another.
+pub const BACKUP_SEEDS: Range<u64> = 900_000_000..910_000_000;
 
 /// What a cluster is made of.
 #[derive(Clone, Debug)]
@@ -153,6 +156,8 @@ pub struct Cluster {
     pub machines: Vec<Machine>,
     /// What it is made of.
     pub setup: Setup,
+    /// Where its backups go.
+    pub storage: Arc<Storage>,
     processes: RefCell<Vec<Option<Process>>>,
     wrap: Wrap,
     rng: RefCell<Rng>,
@@ -186,6 +191,7 @@ impl Cluster {
             rng: RefCell::new(Rng::with_seed(!setup.seed)),
             now: Cell::default(),
             tick: Cell::new(TICKS[0]),
+            storage: Arc::default(),
             net,
             setup,
         };
@@ -233,7 +239,8 @@ impl Cluster {
         };
         let seeds = self.machines[..3].iter().map(|seed| seed.addr().to_owned()).collect();
         let Setup { retention, dead_after, settings, .. } = self.setup.clone();
-        let files = Files { is_stalled: self.setup.stalled_mount == Some(node) };
+        let is_stalled = self.setup.stalled_mount == Some(node);
+        let files = Files { is_stalled, node, storage: self.storage.clone() };
         let config = Config::new(machine.addr().to_owned(), seeds, Digest::of(b"admin"));
         let config = Config { retention, work_retention: retention, dead_after, ..config };
         let config = Config { checks_invariants: true, relays: self.setup.relays, ..config };

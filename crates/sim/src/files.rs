@@ -8,10 +8,14 @@ use halocline_core::{Digest, Packing, Region, Result, copy_cells};
 use halocline_engine::{Intake, Outside, Reading};
 use halocline_reference::Array;
 
+use crate::Storage;
+
 /// What every simulated node has outside it.
 pub struct Files {
     /// Whether reads of cells never return.
     pub is_stalled: bool,
+    pub node: usize,
+    pub storage: Arc<Storage>,
 }
 
 /// The plan for importing an array from files of this grain.
@@ -33,29 +37,6 @@ impl Series {
         let mut cells = vec![0; region.cells() as usize * size];
         copy_cells((&self.whole, &self.cells), (region, &mut cells), size);
         cells
-    }
-}
-
-fn no_place<T: Send + 'static>(url: String) -> BoxFuture<'static, Result<T>> {
-    std::future::ready(Err(halocline_core::error!(Denied, "{url} is in no location"))).boxed()
-}
-
-/// Simulated nodes are given no locations.
-impl halocline_engine::Depot for Files {
-    fn size(&self, url: String) -> BoxFuture<'static, Result<Option<u64>>> {
-        no_place(url)
-    }
-
-    fn read(&self, url: String) -> BoxFuture<'static, Result<Option<Bytes>>> {
-        no_place(url)
-    }
-
-    fn add(&self, url: String, _: Bytes) -> BoxFuture<'static, Result<()>> {
-        no_place(url)
-    }
-
-    fn names(&self, url: String) -> BoxFuture<'static, Result<Vec<String>>> {
-        no_place(url)
     }
 }
 

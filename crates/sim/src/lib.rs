@@ -10,6 +10,7 @@
 
 mod arrays;
 mod audit;
+mod backups;
 mod client;
 mod cluster;
 mod copies;
@@ -24,14 +25,17 @@ mod operator;
 mod plans;
 mod rot;
 mod steward;
+mod storage;
 mod workload;
 
 use std::cell::Cell;
 
 pub use audit::{audit, repaired, settled};
+pub use backups::{Command, Kept};
 pub use client::{Client, user};
 pub use cluster::{
-    Cluster, DISK_SEEDS, RELAY_SEEDS, RIM_SEEDS, SHARING_SEEDS, STRIPE_SEEDS, Setup, TWO_DISK_SEEDS,
+    BACKUP_SEEDS, Cluster, DISK_SEEDS, RELAY_SEEDS, RIM_SEEDS, SHARING_SEEDS, STRIPE_SEEDS, Setup,
+    TWO_DISK_SEEDS,
 };
 pub use copies::watch_copies;
 pub use decoder::decode_stripes;
@@ -44,6 +48,7 @@ pub use miscalculation::{
     miscalculate, run_flawed, run_flawed_analyses, run_flawed_statistics, suspects,
 };
 use nemesis::Nemesis;
+pub use storage::{Mount, Storage, Tree};
 
 /// What a run came to. Two runs of one seed give the same.
 #[derive(Debug, PartialEq, Eq)]
@@ -72,6 +77,9 @@ impl Summary {
 
 /// Runs one seed's workload under its faults, and panics if a check fails.
 pub fn run(seed: u64) -> Summary {
+    if BACKUP_SEEDS.contains(&(seed % 1_000_000_000)) {
+        return backups::run(seed);
+    }
     run_with(seed, halocline_reference::draw::plan)
 }
 

@@ -100,7 +100,8 @@ impl Nemesis<'_> {
         }
     }
 
-    async fn round(&self, faults: &[(usize, Fault)], images: &[Vec<Snapshot>], rng: &mut Rng) {
+    /// Inflicts these faults, amid bad weather and perhaps a blackout.
+    pub async fn round(&self, faults: &[(usize, Fault)], images: &[Vec<Snapshot>], rng: &mut Rng) {
         let cluster = self.client.cluster;
         cluster.net.set_faults(weather(rng));
         cluster.machines[rng.usize(..images.len())].set_clock_skew(rng.i64(-YEAR_MS..YEAR_MS));

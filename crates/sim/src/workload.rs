@@ -17,7 +17,7 @@ pub async fn run(client: &Client<'_>, mut rng: Rng) {
     join(users, steward::run(client, rng.fork())).await;
 }
 
-async fn user(client: &Client<'_>, mut rng: Rng) {
+pub async fn user(client: &Client<'_>, mut rng: Rng) {
     for _ in 0..ACTIONS {
         let most_ms = [50, 2000, 8000][rng.usize(..3)];
         client.cluster.sleep(Duration::from_millis(rng.u64(..most_ms))).await;

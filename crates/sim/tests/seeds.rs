@@ -1,8 +1,8 @@
 //! A quick set of seeds. `halocline-sim run` runs more, and `halocline-sim replay` explains one.
 
 use halocline_sim::{
-    DISK_SEEDS, SHARING_SEEDS, STRIPE_SEEDS, TWO_DISK_SEEDS, run, run_analyses, run_flawed,
-    run_flawed_analyses, run_flawed_statistics, run_statistics,
+    BACKUP_SEEDS, DISK_SEEDS, SHARING_SEEDS, STRIPE_SEEDS, TWO_DISK_SEEDS, run, run_analyses,
+    run_flawed, run_flawed_analyses, run_flawed_statistics, run_statistics,
 };
 
 #[test]
@@ -68,6 +68,14 @@ fn the_first_seeds_keep_them_in_statistics() {
         println!("seed {seed}");
         assert!(run_statistics(seed).commits > 0);
         assert!(run_flawed_statistics(seed).commits > 0);
+    }
+}
+
+#[test]
+fn the_first_seeds_with_backups_restore_them_exactly() {
+    for seed in BACKUP_SEEDS.take(4).chain([STRIPE_SEEDS + BACKUP_SEEDS.start]) {
+        println!("seed {seed}");
+        assert!(run(seed).commits > 0);
     }
 }
 

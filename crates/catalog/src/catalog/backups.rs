@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use halocline_core::{Digest, Error, ErrorKind, Result};
+use halocline_core::{Digest, Error, Result};
 use tokio::time::sleep;
 
 use super::Catalog;
 use crate::{
-    Pinned, Revived, SpaceRules,
-    state::pins::{BackupChange, lapsed},
+    Pinned, Restore, RestoreRoom, Revived, SpaceRules, Ticket,
+    state::pins::{BackupChange, fenced, lapsed},
     timeouts,
     wire::read,
 };
@@ -35,11 +35,15 @@ impl Catalog {
 
     /// Renews a pin for as long as it is awaited. It returns only if the pin has ended.
     pub async fn keep_pin(&self, id: Digest) -> Error {
+        self.renew(BackupChange::Renew(id), lapsed()).await
+    }
+
+    /// Repeats a renewal until it meets this refusal.
+    async fn renew(&self, renewal: BackupChange, refusal: Error) -> Error {
         loop {
             sleep(Duration::from_millis(timeouts::PIN_MS / RENEWALS)).await;
-            match self.write(BackupChange::Renew(id)).await {
-                Err(error) if error.kind == ErrorKind::Gone => return error,
-                _ => {}
+            if self.write(renewal.clone()).await.is_err_and(|it| it == refusal) {
+                return refusal;
             }
         }
     }
@@ -54,8 +58,29 @@ impl Catalog {
         self.read(read::Revived { name: name.into(), backup }).await
     }
 
-    /// Takes a backup's policy unless one is set, and its quotas for the users who have none.
-    pub async fn adopt_rules(&self, rules: SpaceRules) -> Result<()> {
-        self.write(BackupChange::AdoptRules(rules)).await
+    /// The record of a restore, if it has begun.
+    pub async fn restore(&self, id: Digest) -> Result<Option<Restore>> {
+        self.read(read::Restore { id }).await
+    }
+
+    /// Begins to restore the backup with this id, or fences off the node that was doing so.
+    pub async fn take_restore(&self, ticket: Ticket, backup: &str) -> Result<()> {
+        self.write(BackupChange::TakeRestore(ticket, backup.into())).await
+    }
+
+    /// Renews a restore for as long as it is awaited. It returns only if this node is fenced off.
+    pub async fn keep_restore(&self, ticket: Ticket) -> Error {
+        self.renew(BackupChange::RenewRestore(ticket), fenced()).await
+    }
+
+    /// Ends a restore and its jobs. After a success it takes the backup's policy unless one is set,
+    /// and its quotas for the users who have none.
+    pub async fn finish_restore(&self, ticket: Ticket, ending: Result<SpaceRules>) -> Result<()> {
+        self.write(BackupChange::EndRestore(ticket, ending)).await
+    }
+
+    /// The room for what is left to restore of a backup.
+    pub async fn room_to_restore(&self, backup: Digest) -> Result<RestoreRoom> {
+        self.read(read::RestoreRoom { backup }).await
     }
 }

@@ -5,7 +5,7 @@ use halocline_core::{Digest, NodeId, Result, panics};
 
 use super::service::Service;
 use crate::{
-    Listing, ShareList, SharedVersion, UsageListing, Version,
+    Listing, RestoreRoom, ShareList, SharedVersion, UsageListing, Version,
     codec::encode,
     consensus::Metadata,
     model::{PAGE_SHARDS, PAGE_SHARES, PAGE_VERSIONS},
@@ -81,6 +81,13 @@ impl Service {
 
             Query::Pinned(it) => reply(it, |it| state.pinned(it.id, it.after)),
             Query::Revived(it) => reply(it, |it| Ok(state.revived(&it.name, it.backup))),
+            Query::Restore(it) => reply(it, |it| Ok(state.restore_record(it.id).cloned())),
+            Query::RestoreRoom(it) => reply(it, |it| {
+                let disks = self.disks(state);
+                Ok(RestoreRoom(
+                    disks.is_whole.then(|| state.room_to_restore(it.backup, disks.known)),
+                ))
+            }),
         }
     }
 

@@ -54,9 +54,9 @@ impl State {
             Change::Access(AccessChange::Share(_)) => Burden::Reading,
             Change::PickRevoked(pick) if pick.picked != Revocation::default() => Burden::Needed,
             Change::Access(_) | Change::PickRevoked(_) => Burden::Urgent,
-            Change::Backup(BackupChange::Pin(_) | BackupChange::AdoptRules(_)) => Burden::Urgent,
+            Change::Backup(BackupChange::Pin(_) | BackupChange::TakeRestore(..)) => Burden::Urgent,
             Change::Register(_)
-            | Change::Backup(BackupChange::Renew(_) | BackupChange::Unpin(_))
+            | Change::Backup(_)
             | Change::Retire(_)
             | Change::SetDesiredState(_)
             | Change::Dismiss(_)

@@ -179,7 +179,7 @@ impl State {
             restored_from: None,
         };
         let version = match &submission.revival {
-            Some(revival) => revival.record(version),
+            Some(revival) => self.as_revived(version, revival),
             None => version,
         };
         let is_computed = self.is_computed(submission);

@@ -38,6 +38,7 @@ mod racks;
 mod recent;
 mod recovery;
 mod reservations;
+mod restores;
 mod returns;
 mod revivals;
 pub(crate) mod revocations;
@@ -126,6 +127,7 @@ pub(crate) struct State {
     labels: labels::Pieces,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pins: BTreeMap<Digest, pins::Pin>,
+    restores: restores::Restores,
 
     policy: Policy,
     quotas: BTreeMap<String, Quota>,

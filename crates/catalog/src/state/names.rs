@@ -26,6 +26,9 @@ pub(super) struct Name {
     pub expires_ms: Option<u64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_revival: Option<LastRevival>,
+    /// A cluster that the name was restored from may have used any of its numbers up to this.
+    #[serde(default)]
+    pub floor: u64,
 }
 
 /// A readable version.
@@ -82,9 +85,15 @@ pub(super) fn missing(name: &str) -> Error {
 
 impl State {
     pub(super) fn next_number(&self, name: &str) -> u64 {
+        let elsewhere = self.names.get(name).map_or(0, |name| name.floor).max(self.restores.floor);
+        1 + self.last_used_number(name).max(elsewhere)
+    }
+
+    /// The highest number that this cluster may have given out for a name.
+    pub(super) fn last_used_number(&self, name: &str) -> u64 {
         let last = self.names.get(name).map_or(0, |name| name.last_number);
         let last = if is_unnamed(name) { self.last_unnamed } else { last };
-        1 + last.max(self.recovered.version_floor)
+        last.max(self.recovered.version_floor)
     }
 
     pub(super) fn current(&self, name: &str) -> Option<(u64, &Entry)> {

@@ -6,7 +6,7 @@ use halocline_core::{Digest, Error, Result, StageId, ensure, error, is_unnamed};
 use serde::{Deserialize, Serialize};
 
 use super::{State, Write, names::Entry};
-use crate::{Listing, Pinned, PinnedVersion, SpaceRules, Tenure, timeouts};
+use crate::{Listing, Pinned, PinnedVersion, SpaceRules, Tenure, Ticket, timeouts};
 
 /// Each pin lists every version, so there may be only a few.
 const MOST_PINS: usize = 16;
@@ -33,8 +33,13 @@ pub(crate) enum BackupChange {
     Pin(Digest),
     Renew(Digest),
     Unpin(Digest),
-    /// Takes a backup's rules, except where this cluster has its own.
+    /// How release 0.4.0 ended a restore.
     AdoptRules(SpaceRules),
+    /// Begins the restore of the backup with this id, or takes it over.
+    TakeRestore(Ticket, String),
+    RenewRestore(Ticket),
+    /// After a success it takes the backup's rules, except where this cluster has its own.
+    EndRestore(Ticket, Result<SpaceRules>),
 }
 
 impl Write for BackupChange {
@@ -49,6 +54,9 @@ impl Write for BackupChange {
             }
             Self::Unpin(id) => state.end_pin(id),
             Self::AdoptRules(rules) => state.adopt_rules(rules),
+            Self::TakeRestore(ticket, backup) => state.take_restore(ticket, backup)?,
+            Self::RenewRestore(ticket) => state.renew_restore(ticket)?,
+            Self::EndRestore(ticket, ending) => state.finish_restore(ticket, ending, wall_ms)?,
         }
         Ok(())
     }
@@ -56,6 +64,10 @@ impl Write for BackupChange {
 
 pub(crate) fn lapsed() -> Error {
     error!(Gone, "the backup was out of touch for so long that its pin has ended; run it again")
+}
+
+pub(crate) fn fenced() -> Error {
+    error!(Unavailable, "the restore has ended, or another node has taken it over").into_final()
 }
 
 impl State {

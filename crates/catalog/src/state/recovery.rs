@@ -12,14 +12,13 @@ use halocline_core::{Digest, JobId, NodeId, ShardId, error};
 use serde::{Deserialize, Serialize};
 
 use super::{State, names::Name};
-use crate::{ReplicaState, Salvage, config::VOTERS, timeouts};
+use crate::{
+    EARLIEST_DATE_MS, NUMBERS_A_GENERATION, ReplicaState, Salvage, config::VOTERS,
+    floor_after_restore, timeouts,
+};
 
-/// Each generation takes its job ids, version numbers and stamps from a range of this size.
-const NUMBERS_A_GENERATION: u64 = 1_000_000_000;
 /// What a restore by release 0.2.0 skipped of them.
 const NUMBERS_A_RESTORE: u64 = 10_000_000;
-/// A date before this, which is in 2001, comes from a clock that has not been set.
-const EARLIEST_DATE_MS: u64 = 1_000_000_000_000;
 const SKIPPED_SET_IDS: u32 = 1_000_000;
 /// The arrays that a [`Salvage`] names.
 const LISTED: usize = 100;
@@ -66,9 +65,7 @@ impl State {
         self.begin(generation, floor, survivors, first, wall_ms);
     }
 
-    /// As [`recover`](Self::recover), for a state from a backup. The backup may have been restored
-    /// before, and nothing in it says so. Numbers therefore go on from the date in milliseconds,
-    /// which rises faster than they are used, or from a `random` distance if the date is too early.
+    /// As [`recover`](Self::recover), for a state from a backup.
     pub fn restore_backup(
         &mut self,
         generation: u64,
@@ -77,12 +74,7 @@ impl State {
         wall_ms: u64,
         random: u64,
     ) {
-        let newest = self.newest_number();
-        let floor = if wall_ms > newest.max(EARLIEST_DATE_MS) {
-            wall_ms
-        } else {
-            newest + NUMBERS_A_GENERATION + random % EARLIEST_DATE_MS
-        };
+        let floor = floor_after_restore(self.newest_number(), wall_ms, random);
         self.begin(generation, floor, survivors, first, wall_ms);
         self.recovered.is_restore = true;
     }

@@ -6,8 +6,10 @@
 mod estimate;
 mod parts;
 
+use std::collections::BTreeMap;
+
 use bytesize::ByteSize;
-use halocline_core::{Result, ensure, error, is_unnamed};
+use halocline_core::{Digest, JobId, Result, ensure, error, is_unnamed};
 pub(crate) use parts::{CountPart, Parts};
 use serde::{Deserialize, Serialize};
 
@@ -94,6 +96,20 @@ impl State {
         let rest = bytes - written;
         ensure!(rest <= room, Full, "{}", self.shortage(&job.user, rest, disks));
         Ok(Reservation { bytes, capacity: self.capacity(disks) + written })
+    }
+
+    /// The room for the versions of a backup that have yet to commit, with what their jobs have
+    /// been promised or have left on the disks.
+    pub fn room_to_restore(&self, backup: Digest, disks: Disks) -> u64 {
+        let of = |id: &JobId| {
+            let job = &self.jobs[id].submission;
+            job.revival.as_ref().is_some_and(|it| it.backup == backup).then_some(job)
+        };
+        let left = self.reusable.keys().filter_map(of);
+        let left = left.map(|job| (&job.output, self.left_by_last_try(job, disks)));
+        let running = self.running.iter();
+        let promised = running.filter_map(|(id, it)| Some((&of(id)?.output, it.reservation.bytes)));
+        self.room(disks) + BTreeMap::from_iter(left.chain(promised)).values().sum::<u64>()
     }
 
     /// What a job that did not commit to the same name is thought to have left on the disks.

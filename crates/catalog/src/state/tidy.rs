@@ -20,6 +20,7 @@ enum Kept {
     Upload(JobId),
     Labels(Digest),
     Pin(Digest),
+    Restore(Digest),
 }
 
 impl State {
@@ -48,7 +49,8 @@ impl State {
             lost.map(move |it| (it.since_ms.saturating_add(retention.work_ms), Kept::LostWork));
         let reserved = self.reservations.iter().map(|(&id, &at_ms)| (at_ms, Kept::Reservation(id)));
         let pins = self.pins.iter().map(|(&id, pin)| (pin.until_ms, Kept::Pin(id)));
-        work.chain(reserved).chain(lost).chain(uploads).chain(labels).chain(pins)
+        let restores = self.restores.running.iter().map(|(&id, it)| (it.1, Kept::Restore(id)));
+        work.chain(reserved).chain(lost).chain(uploads).chain(labels).chain(pins).chain(restores)
     }
 
     /// When there will next be something to let go of.
@@ -97,6 +99,7 @@ impl State {
                 }
                 Kept::Labels(hash) => self.labels.discard(hash),
                 Kept::Pin(id) => self.end_pin(id),
+                Kept::Restore(id) => self.abandon_restore(id, wall_ms),
             }
         }
         self.forget_spent_tries();

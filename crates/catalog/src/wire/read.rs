@@ -127,6 +127,10 @@ reads! {
     Pinned { id: Digest, after: usize } -> crate::Pinned, Linearizable;
     /// How far a name has been restored from a backup.
     Revived { name: String, backup: Digest } -> crate::Revived, Linearizable;
+    /// The record of the restore whose request has this hash.
+    Restore { id: Digest } -> Option<crate::Restore>, Linearizable;
+    /// The room for the rest of the backup whose root has this hash.
+    RestoreRoom { backup: Digest } -> crate::RestoreRoom, Linearizable;
 }
 
 /// The smallest aligned block of indices that has some shards. Many reads thus need the same one.

@@ -1,5 +1,7 @@
 //! What any node does with one brick, when the node that runs a backup or a restore asks.
 
+use std::collections::BTreeSet;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use halocline_catalog::Located;
 use halocline_core::{Choice, Digest, Error, Result, ShardId, error};
@@ -10,8 +12,8 @@ use super::Backups;
 use crate::{
     local::errand,
     source::{Run, Source},
-    vault::{Pack, SavedBrick, Vault},
-    wire::{CheckSaved, Named, SaveBrick, Saved, StoredTile},
+    vault::{Pack, Record, SavedBrick, Vault},
+    wire::{CheckSaved, Checked, Named, SaveBrick, Saved, StoredTile},
 };
 
 /// The packs of one brick that are on their way at a time.
@@ -47,36 +49,35 @@ impl Backups {
 
     /// Writes those of a brick's packs that the vault lacks, and then the brick's record.
     pub(crate) async fn save_brick(&self, call: SaveBrick) -> Result<Saved> {
-        let (vault, account, entry) = (self.vault(&call.url), errand(call.user), call.entry);
-        vault.check_mark(&call.mark).await?;
+        let (vault, account, entry) =
+            (self.vault(call.vault.clone()), errand(call.user), call.entry);
+        vault.check_begun().await?;
         let open =
             |source: Source, _| async move { Ok(source.open(entry).await?.contents().clone()) };
         let contents = self.with_source(call.shard, &account, open).await?;
-        let packs = Pack::all_of(&contents, call.time_axis);
-        let saves = packs.iter().map(|it| self.save_pack(&vault, &call, &contents, it, &account));
-        let saves = stream::iter(Vec::from_iter(saves)).buffer_unordered(PACKS_AT_ONCE);
-        let copied_bytes = saves.try_collect::<Vec<_>>().await?.into_iter().sum();
+        let packs = Pack::all_of(&contents, call.time_axis).into_iter();
+        let saves = packs.map(|it| self.save_pack(&vault, &call, &contents, it, &account));
+        let saves = stream::iter(Vec::from_iter(saves)).buffered(PACKS_AT_ONCE);
+        let (packs, sizes): (SavedBrick, Vec<u64>) = saves.try_collect().await?;
         self.local.platform.host.reached("backup.packs_written");
-        Ok(Saved { entry, record: vault.put(&packs).await?, copied_bytes })
+        let record = Record::of(&packs)?;
+        let saved = Saved { record: record.hash, copied_bytes: sizes.into_iter().sum() };
+        vault.put(record).await.map(|()| saved)
     }
 
-    /// Gives the number of bytes that it had to write.
+    /// Gives the entry that names its file, and the number of bytes that it had to write.
     async fn save_pack(
         &self,
         vault: &Vault,
         call: &SaveBrick,
         contents: &Contents,
-        pack: &Pack,
+        pack: Pack,
         account: &Account,
-    ) -> Result<u64> {
-        let is_there = vault.has_pack(pack).await?;
-        if is_there && !call.verify {
-            return Ok(0);
+    ) -> Result<(Pack, u64)> {
+        if let Some(found) = vault.find_pack(&pack).await? {
+            return Ok((found, 0));
         }
         let _memory = self.reserve(2 * pack.plain_bytes()).await;
-        if is_there {
-            return vault.verify_pack(pack, &self.local, account.share).await.map(|()| 0);
-        }
         let (part, positions) = (contents.tiling.clone(), contents.tiling.positions());
         let wanted = pack.tiles.iter().map(|it| (part.tile(&positions.point(it.number)), it.hash));
         let wanted = Vec::from_iter(wanted);
@@ -93,19 +94,32 @@ impl Backups {
         let encode = move || Pack::encode(tiles.iter().map(|tile| &tile.cells.encoded[..]));
         let file = self.local.workers().compute(account.share, encode).await;
         let bytes = file.len() as u64;
-        vault.add_pack(pack, file).await.map(|()| bytes)
+        vault.add_pack(&pack, file).await.map(|()| (pack, bytes))
     }
 
-    /// Reads and checks every tile of a brick in a vault, and gives the size of its cells.
-    pub(crate) async fn check_saved(&self, call: CheckSaved) -> Result<u64> {
-        let (vault, share) = (&self.vault(&call.url), errand(call.user).share);
-        let packs: SavedBrick = vault.get(call.record).await?;
+    /// Reads and checks every tile of a brick in a vault.
+    pub(crate) async fn check_saved(&self, call: CheckSaved) -> Result<Checked> {
+        let vault = self.vault(call.vault.clone());
+        vault.while_shared(Box::pin(self.read_saved(&vault, call))).await
+    }
+
+    async fn read_saved(&self, vault: &Vault, call: CheckSaved) -> Result<Checked> {
+        let (packs, mut shared) = (vault.get::<SavedBrick>(call.record).await?, BTreeSet::new());
+        if let Some(before) = call.before {
+            let tiles = vault.get::<SavedBrick>(before).await?.into_iter().flat_map(|it| it.tiles);
+            shared.extend(tiles.map(|tile| tile.hash));
+        }
+        let plain_bytes = packs.iter().map(Pack::plain_bytes).sum();
+        let (shared, share) = (&shared, errand(call.user).share);
         let check = |pack: Pack| async move {
             let _memory = self.reserve(pack.plain_bytes()).await;
-            vault.read_pack(&pack, &self.local, share).await.map(|_| pack.plain_bytes())
+            let tiles = vault.read_pack(&pack, share).await?;
+            let added = tiles.iter().filter(|tile| !shared.contains(&tile.hash));
+            Result::<u64>::Ok(added.map(|tile| tile.encoded.len() as u64).sum())
         };
         let checks = stream::iter(packs).map(check).buffer_unordered(PACKS_AT_ONCE);
-        Ok(checks.try_collect::<Vec<_>>().await?.into_iter().sum())
+        let added_bytes = checks.try_collect::<Vec<_>>().await?.into_iter().sum();
+        Ok(Checked { plain_bytes, added_bytes })
     }
 
     async fn reserve(&self, bytes: u64) -> crate::Reservation {

@@ -1,30 +1,35 @@
 //! Seeing one backup through: pinning a state, having its bricks copied, and writing its records.
+//!
+//! No file counts until a node other than its writer has read and checked it in the same place.
 
-use std::{collections::BTreeMap, pin::pin};
+use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use halocline_catalog::{Pinned, PinnedVersion, Version};
 use halocline_core::{Digest, Error, ErrorKind, Result};
 use halocline_protocol::model::NewBackup;
 use halocline_store::{Entry, Manifest};
+use parking_lot::Mutex;
 
-use super::{Backups, NAMES_AT_ONCE, RECORDS_AT_ONCE, Tally};
+use super::{Backups, NAMES_AT_ONCE, RECORDS_AT_ONCE, Tally, place::Place};
 use crate::{
     local::{errand, user_number},
     source::Source,
-    vault::{Root, SavedShard, SavedShards, SavedVersion, Vault},
-    wire::{SaveBrick, Saved},
+    vault::{FORMAT, RECORD_BYTES, Record, Root, SavedShard, SavedShards, SavedVersion},
+    wire::{CheckRecord, CheckSaved, SaveBrick, Saved},
 };
+
+/// The nodes that may write one brick in turn. What two write may go astray.
+const WRITERS: usize = 3;
 
 /// One backup, on the node that runs it.
 struct Saving<'a> {
     node: &'a Backups,
-    vault: Vault,
-    mark: Bytes,
+    place: &'a Place,
     user: u64,
-    verify: bool,
     tally: &'a Tally,
+    /// The records of this node's that another has checked.
+    checked: Mutex<BTreeSet<Digest>>,
 }
 
 /// The records of the bricks that have been saved, by the bricks' hashes.
@@ -33,30 +38,41 @@ type Known = BTreeMap<Digest, Digest>;
 impl Backups {
     /// Backs up one state of every name. A repeat of the request goes on with the same backup.
     pub async fn save(&self, user: &str, request: &NewBackup, tally: &Tally) -> Result<()> {
-        let (catalog, vault) = (&self.local.catalog, self.vault(&request.url));
-        let pin = Digest::of_value(&(user, &request.request_id, &vault.url));
-        let mark = vault.claim(self.local.platform.host.random()).await?;
-        let (id, is_finished) = vault.begin(pin).await?;
+        let (catalog, mut place) = (&self.local.catalog, Place::new(self, &request.url));
+        let pin = Digest::of_value(&(user, &request.request_id, &place.vault.at.url));
+        let (id, is_finished) = Box::pin(place.begin(pin)).await?;
+        let mut saved = None;
         if !is_finished {
-            let pinned = catalog.pin(pin).await?;
-            let (vault, user, verify) = (vault.clone(), user_number(user), request.verify);
-            let saving = Saving { node: self, vault, mark, user, verify, tally };
-            let saved = tokio::select! {
+            let (pinned, user) = (catalog.pin(pin).await?, user_number(user));
+            let saving = Saving { node: self, place: &place, user, tally, checked: <_>::default() };
+            let ending = tokio::select! {
                 biased;
-                saved = saving.save(&id, pinned) => saved,
+                saved = Box::pin(saving.save(&id, pinned)) => saved,
                 lapsed = catalog.keep_pin(pin) => Err(lapsed),
             };
             // After a passing fault another node goes on with the pin. Any that is left ends by itself.
-            if !saved.as_ref().is_err_and(|cause| cause.kind == ErrorKind::Unavailable) {
-                catalog.unpin(pin).await.ok();
+            if ending.as_ref().is_err_and(|cause| cause.kind == ErrorKind::Unavailable) {
+                return ending;
             }
-            // Another node may have finished the same backup, and ended its pin.
-            if saved.is_err() && !saving.vault.begin(pin).await.is_ok_and(|(_, is_done)| is_done) {
-                return saved;
-            }
+            saved = Some(ending);
         }
-        let (_, root) = vault.open(Some(&id)).await?;
-        super::survey(&vault, &root, tally).await?;
+        // Another node may have finished the same backup, and ended its pin.
+        let opened = place.open(Some(&id)).await;
+        if opened.is_ok() || matches!(saved, Some(Err(_))) {
+            catalog.unpin(pin).await.ok();
+        }
+        match (saved, opened) {
+            (Some(Err(cause)), Err(_)) => return Err(cause),
+            (_, Err(cause))
+                if matches!(cause.kind, ErrorKind::Corrupt | ErrorKind::Unavailable) =>
+            {
+                return Err(cause);
+            }
+            // Its last file has gone astray.
+            (_, Err(cause)) => return Err(place.own_fault(&cause)),
+            (Some(Ok(())), Ok(_)) => {}
+            (_, Ok((_, root))) => drop(place.survey(&root, tally).await?),
+        }
         let mut tally = tally.lock();
         tally.bytes_done = tally.bytes_total;
         Ok(())
@@ -65,35 +81,60 @@ impl Backups {
 
 impl Saving<'_> {
     async fn save(&self, id: &str, Pinned { taken_ms, rules, versions, .. }: Pinned) -> Result<()> {
+        let names = versions.chunk_by(|one, next| one.version.name == next.version.name);
+        let saves = Vec::from_iter(names.map(|versions| self.save_name(versions)));
         {
             let mut tally = self.tally.lock();
             (tally.backup, tally.taken_ms) = (id.into(), taken_ms);
+            (tally.names, tally.versions) = (saves.len() as u64, versions.len() as u64);
             tally.bytes_total = versions.iter().map(|it| it.version.schema.bytes()).sum();
         }
-        let names = versions.chunk_by(|one, next| one.version.name == next.version.name);
-        let saves = Vec::from_iter(names.map(|versions| self.save_name(versions)));
         let names = stream::iter(saves).buffer_unordered(NAMES_AT_ONCE).try_collect().await?;
+        let root = Root { id: id.into(), taken_ms, rules, names, format: FORMAT };
+        let root = self.put(Record::of(&root)?).await?;
         self.node.local.platform.host.reached("backup.before_finish");
-        self.vault.finish(&Root { id: id.into(), taken_ms, rules, names }).await
+        self.place.vault.finish(id, root).await.map_err(|cause| self.unwritten(cause))
+    }
+
+    /// Sees that the place has a sound copy of a record, and gives its hash.
+    async fn put(&self, record: Record) -> Result<Digest> {
+        let (Place { vault, crew, .. }, hash) = (self.place, record.hash);
+        if !self.checked.lock().contains(&hash) {
+            vault.put(record).await.map_err(|cause| self.unwritten(cause))?;
+            let call =
+                CheckRecord { vault: vault.at.clone(), record: hash, most_bytes: RECORD_BYTES };
+            Box::pin(crew.assign(call, &[self.node.local.me().id])).await?;
+            self.checked.lock().insert(hash);
+        }
+        Ok(hash)
+    }
+
+    /// The place has taken this backup's first file, so unless it is full, another node may do better.
+    fn unwritten(&self, cause: Error) -> Error {
+        if cause.kind == ErrorKind::Full { cause } else { self.place.own_fault(&cause) }
     }
 
     /// Saves a name's versions in turn, so that what they share is copied once.
     async fn save_name(&self, versions: &[PinnedVersion]) -> Result<(String, Digest)> {
-        let (mut saved, mut known) = (Vec::<SavedVersion>::new(), Known::new());
-        for pinned @ PinnedVersion { version, .. } in versions {
-            let Version { name, number, labels, .. } = version;
+        let (mut saved, mut known) = (Vec::new(), Known::new());
+        for pinned in versions {
+            let Version { name, number, .. } = &pinned.version;
             let about =
                 |it: Error| it.reworded(|it| format!("cannot back up {name}@{number}: {it}"));
-            for piece in &labels.pieces {
-                if saved.last().is_none_or(|last| !last.labels.pieces.contains(piece)) {
-                    let bytes = self.node.local.catalog.pieces(&[*piece]).await.map_err(about)?;
-                    self.vault.put_bytes(bytes.into()).await?;
-                }
-            }
-            let shards = Box::pin(self.save_cells(version, &mut known)).await.map_err(about)?;
-            saved.push(SavedVersion::new(pinned.clone(), shards));
+            saved.push(Box::pin(self.save_version(pinned, &mut known)).await.map_err(about)?);
         }
-        Ok((versions[0].version.name.clone(), self.vault.put(&saved).await?))
+        Ok((versions[0].version.name.clone(), self.put(Record::of(&saved)?).await?))
+    }
+
+    async fn save_version(&self, pinned: &PinnedVersion, known: &mut Known) -> Result<Digest> {
+        for piece in &pinned.version.labels.pieces {
+            if !self.checked.lock().contains(piece) {
+                let bytes = self.node.local.catalog.pieces(&[*piece]).await?;
+                self.put(Record::of_bytes(bytes)?).await?;
+            }
+        }
+        let shards = self.save_cells(&pinned.version, known).await?;
+        self.put(Record::of(&SavedVersion::new(pinned.clone(), shards))?).await
     }
 
     async fn save_cells(&self, version: &Version, known: &mut Known) -> Result<Digest> {
@@ -102,10 +143,10 @@ impl Saving<'_> {
         let known = &*known;
         let put = |(index, Manifest(bricks))| async move {
             let shard = SavedShard::from_iter(bricks.iter().map(|(&id, it)| (id, known[&it.hash])));
-            Result::<_>::Ok((index, self.vault.put(&shard).await?))
+            Result::<_>::Ok((index, self.put(Record::of(&shard)?).await?))
         };
         let puts = stream::iter(manifests).map(put).buffer_unordered(RECORDS_AT_ONCE);
-        self.vault.put(&puts.try_collect::<SavedShards>().await?).await
+        self.put(Record::of(&puts.try_collect::<SavedShards>().await?)?).await
     }
 
     async fn manifests(&self, version: &Version) -> Result<BTreeMap<u32, Manifest>> {
@@ -141,17 +182,34 @@ impl Saving<'_> {
         }
         // Neighbouring bricks are in different shards, so this order keeps every disk busy.
         new.sort_by_key(|(_, entry)| entry.key.brick);
-        let (&Self { user, verify, .. }, time_axis) = (self, layout.time_axis);
-        let (url, mark) = (self.vault.url.clone(), self.mark.clone());
-        let calls = new.into_iter().map(move |(shard, entry)| {
-            let (url, mark) = (url.clone(), mark.clone());
-            SaveBrick { user, url, mark, shard, entry, time_axis, verify }
-        });
-        let mut answers = pin!(self.node.ingest.share_calls(calls));
-        while let Some(Saved { entry, record, copied_bytes }) = answers.try_next().await? {
+        let (user, time_axis) = (self.user, layout.time_axis);
+        let save = |(shard, entry)| async move {
+            let call =
+                SaveBrick { user, vault: self.place.vault.at.clone(), shard, entry, time_axis };
+            Result::<_>::Ok((entry, self.save_brick(call).await?))
+        };
+        let mut answers = stream::iter(new).map(save).buffer_unordered(self.place.crew.width());
+        while let Some((entry, Saved { record, copied_bytes })) = answers.try_next().await? {
             known.insert(entry.hash, record);
             count(entry, copied_bytes);
         }
         Ok(())
+    }
+
+    /// Has one node write what the place lacks of a brick, and another read all of it.
+    async fn save_brick(&self, call: SaveBrick) -> Result<Saved> {
+        let (crew, mut writers) = (&self.place.crew, Vec::new());
+        loop {
+            let (writer, saved) = crew.assign(call.clone(), &writers).await?;
+            writers.push(writer);
+            let (vault, record) = (call.vault.clone(), saved.record);
+            let check = CheckSaved { user: self.user, vault, record, before: None };
+            match crew.assign(check, &[writer]).await {
+                Err(it) if it.kind == ErrorKind::Unavailable && writers.len() < WRITERS => {
+                    crew.shun(writer);
+                }
+                checked => return checked.map(|_| saved),
+            }
+        }
     }
 }

@@ -1,10 +1,10 @@
 //! Recording the job that brings one version back from a backup.
 
-use halocline_catalog::{Input, Overwrite, Submission, Version};
-use halocline_core::{Digest, JobId, Op, Program, Result};
+use halocline_catalog::{Input, Overwrite, Revival, Submission, Version};
+use halocline_core::{ErrorKind, JobId, Op, Program, Result};
 
 use super::Coordinator;
-use crate::vault::{SavedVersion, Vault};
+use crate::vault::SavedVersion;
 
 impl Coordinator {
     /// Starts the job. The version keeps its layout, and goes on the nodes of the one `before` it,
@@ -14,13 +14,16 @@ impl Coordinator {
         admin: &str,
         name: &str,
         version: &SavedVersion,
-        (vault, backup): (&Vault, Digest),
+        (url, revival): (&str, Revival),
         before: Option<&Version>,
     ) -> Result<JobId> {
-        let op = Op::Revive { url: vault.url.clone(), shards: version.shards };
+        let op = Op::Revive { url: url.into(), shards: version.shards };
         let program = Program::create(op, version.schema.clone());
-        let placing = self.place_in(Some(version.layout.clone()), admin, &program, before, true);
-        let (layout, placement) = placing.await?;
+        let place = |base| self.place_in(Some(version.layout.clone()), admin, &program, base, true);
+        let (layout, placement) = match place(before).await {
+            Err(cause) if cause.kind == ErrorKind::Gone => place(None).await?,
+            placed => placed?,
+        };
         let submission = Submission {
             request_id: format!("restore-{:016x}", self.local.platform.host.random()),
             user: admin.into(),
@@ -39,7 +42,7 @@ impl Coordinator {
             protect: halocline_core::Protect::Copies,
             body: None,
             trust_checks_within: None,
-            revival: Some(Box::new(version.revival(backup))),
+            revival: Some(Box::new(revival)),
         };
         let job = self.local.catalog.submit(submission).await?;
         let id = job.id;

@@ -5,6 +5,7 @@
 
 mod arrival;
 mod chores;
+mod crew;
 mod leaving;
 mod resent;
 mod upload;
@@ -17,6 +18,7 @@ use halocline_store::Contents;
 pub use upload::Part;
 
 use self::arrival::Arrivals;
+pub(crate) use self::crew::Crew;
 use crate::{
     Outside,
     coordinator::Coordinator,

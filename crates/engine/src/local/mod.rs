@@ -2,6 +2,7 @@
 
 mod bricks;
 mod budget;
+mod deadlines;
 mod health;
 mod line;
 mod locks;
@@ -45,6 +46,7 @@ pub struct Services {
     pub memory: Memory,
     pub shared_reading: SharedReading,
     pub row_heads: RowHeads,
+    pub deadlines: deadlines::Deadlines,
     /// Told whenever work starts that needs more than its budget.
     pub oversized: Notify,
     /// What the node has done since it started, for its metrics.
@@ -72,6 +74,7 @@ impl LocalNode {
             memory: Memory::divide(settings.memory_bytes),
             shared_reading: SharedReading::new(settings.memory_bytes),
             row_heads: RowHeads::default(),
+            deadlines: <_>::default(),
             oversized: Notify::new(),
             lifetime: errand(0),
             platform,

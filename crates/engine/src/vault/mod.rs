@@ -13,17 +13,18 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use halocline_core::{Digest, Error, Result, error};
-use serde::{Serialize, de::DeserializeOwned};
+use serde::de::DeserializeOwned;
 
 pub use self::records::*;
+use crate::{local::LocalNode, wire::VaultRef};
 
 /// Whole files outside the cluster, by URL, in the places that the node's operator allows.
 pub trait Depot: Send + Sync + 'static {
     /// A file's size, if it is there.
     fn size(&self, url: String) -> BoxFuture<'static, Result<Option<u64>>>;
 
-    /// A file's bytes, if it is there.
-    fn read(&self, url: String) -> BoxFuture<'static, Result<Option<Bytes>>>;
+    /// A file's bytes, or the first so many, if it is there.
+    fn read(&self, url: String, most_bytes: u64) -> BoxFuture<'static, Result<Option<Bytes>>>;
 
     /// Makes a whole, durable file, unless there is one already.
     fn add(&self, url: String, bytes: Bytes) -> BoxFuture<'static, Result<()>>;
@@ -34,17 +35,18 @@ pub trait Depot: Send + Sync + 'static {
 
 #[derive(Clone)]
 pub struct Vault {
+    local: LocalNode,
     depot: Arc<dyn Depot>,
-    pub url: String,
+    pub at: VaultRef,
 }
 
 impl Vault {
-    pub fn new(depot: Arc<dyn Depot>, url: &str) -> Self {
-        Self { depot, url: url.trim_end_matches('/').into() }
+    pub fn new(local: &LocalNode, depot: Arc<dyn Depot>, at: VaultRef) -> Self {
+        Self { local: local.clone(), depot, at }
     }
 
     fn path(&self, name: &str) -> String {
-        format!("{}/{name}", self.url)
+        format!("{}/{name}", self.at.url)
     }
 
     fn hashed(&self, folder: &str, hash: Digest) -> String {
@@ -52,48 +54,67 @@ impl Vault {
         self.path(&format!("{folder}/{}/{name}", &name[..2]))
     }
 
-    /// Sees that the vault has a sound record of these bytes, and gives their hash.
-    pub async fn put_bytes(&self, bytes: Bytes) -> Result<Digest> {
-        let hash = Digest::of(&bytes);
-        let path = self.hashed("records", hash);
-        match self.depot.read(path.clone()).await? {
-            None => self.depot.add(path, bytes).await?,
-            Some(found) if found != bytes => return Err(in_the_way(damaged(&path))),
-            Some(_) => {}
-        }
-        Ok(hash)
+    async fn has(&self, path: &str) -> Result<bool> {
+        Ok(self.bound(0, self.depot.size(path.into())).await?.is_some())
     }
 
-    pub async fn put(&self, record: &(impl Serialize + Sync)) -> Result<Digest> {
-        let bytes = rmp_serde::to_vec_named(record).expect("plain data always serialises");
-        self.put_bytes(bytes.into()).await
+    /// Reads a file that is expected to be small.
+    async fn read(&self, path: &str, most_bytes: u64) -> Result<Option<Bytes>> {
+        self.bound(0, self.depot.read(path.into(), most_bytes)).await
     }
 
-    pub async fn get_bytes(&self, hash: Digest) -> Result<Bytes> {
+    async fn add(&self, path: String, bytes: Bytes) -> Result<()> {
+        self.bound(bytes.len() as u64, self.depot.add(path, bytes)).await
+    }
+
+    async fn names(&self, path: String) -> Result<Vec<String>> {
+        self.bound(0, self.depot.names(path)).await
+    }
+
+    async fn bound<T>(&self, bytes: u64, call: BoxFuture<'static, Result<T>>) -> Result<T> {
+        self.local.deadlines.bound(&self.at.url, bytes, call).await
+    }
+
+    /// Writes a record unless it has a file, which may be damaged.
+    pub async fn put(&self, Record { hash, bytes }: Record) -> Result<()> {
         let path = self.hashed("records", hash);
-        let bytes = self.needed(&path).await?;
-        if Digest::of(&bytes) == hash { Ok(bytes) } else { Err(damaged(&path)) }
+        if self.has(&path).await? { Ok(()) } else { self.add(path, bytes).await }
+    }
+
+    pub async fn get_bytes(&self, hash: Digest, most_bytes: u64) -> Result<Bytes> {
+        let path = self.hashed("records", hash);
+        let bytes = self.read(&path, most_bytes).await?.ok_or_else(|| self.missing(&path))?;
+        if Digest::of(&bytes) == hash { Ok(bytes) } else { Err(self.damaged(&path)) }
     }
 
     pub async fn get<T: DeserializeOwned>(&self, hash: Digest) -> Result<T> {
-        let bytes = self.get_bytes(hash).await?;
-        rmp_serde::from_slice(&bytes)
-            .map_err(|cause| damaged(&self.hashed("records", hash)).caused_by(cause))
+        self.parse(hash, &self.get_bytes(hash, RECORD_BYTES).await?)
     }
 
-    async fn needed(&self, path: &str) -> Result<Bytes> {
-        self.depot.read(path.into()).await?.ok_or_else(|| {
-            let advice = "if it is there, check that every node has the storage mounted";
-            error!(Corrupt, "the backup is damaged: {path} is missing; {advice}").into_final()
-        })
+    pub fn parse<T: DeserializeOwned>(&self, hash: Digest, bytes: &[u8]) -> Result<T> {
+        rmp_serde::from_slice(bytes)
+            .map_err(|cause| self.damaged(&self.hashed("records", hash)).caused_by(cause))
     }
-}
 
-fn damaged(path: &str) -> Error {
-    error!(Corrupt, "the backup is damaged: {path} fails its checksum").into_final()
-}
+    fn missing(&self, path: &str) -> Error {
+        let advice = "check that every node has the storage mounted";
+        match self.at.begun {
+            Some(_) => error!(Unavailable, "{path} was written, and is not there; {advice}"),
+            None => {
+                error!(
+                    Corrupt,
+                    "the backup is damaged: {path} is missing; if it is there, {advice}"
+                )
+            }
+        }
+        .into_final()
+    }
 
-/// The error of a new backup that has met a damaged file.
-fn in_the_way(damage: Error) -> Error {
-    damage.reworded(|it| format!("{it}. Nodes replace nothing; delete it, and back up again"))
+    fn damaged(&self, path: &str) -> Error {
+        let advice = match self.at.begun {
+            Some(_) => ". Nodes replace nothing; delete it, and back up again",
+            None => "",
+        };
+        error!(Corrupt, "the backup is damaged: {path} fails its checksum{advice}").into_final()
+    }
 }

@@ -4,13 +4,20 @@
 //! It is named by its cells and not its bytes, since replicas may encode the same cells differently.
 
 use bytes::{Buf, Bytes};
-use halocline_core::{Digest, ErrorKind, Region, Result};
+use halocline_core::{DType, Digest, Region, Result};
+use halocline_platform::Share;
 use halocline_store::{Buffer, Contents};
 
-use super::{Pack, SavedBrick, SavedTile, Vault, damaged, in_the_way};
-use crate::{local::LocalNode, source::run_length, wire::EncodedCells};
+use super::{Pack, SavedBrick, SavedTile, Vault};
+use crate::{
+    Witnesses,
+    source::run_length,
+    wire::{EncodedCells, StoredTile},
+};
 
 const HASH_BYTES: usize = size_of::<Digest>();
+/// Far above the size of any pack. No more is read of one.
+const FILE_BYTES: u64 = 64 << 20;
 
 impl Pack {
     /// Deals a brick's tiles into packs.
@@ -25,7 +32,13 @@ impl Pack {
         };
         let slabs = positions.chunk_by(|one, next| one[time_axis] == next[time_axis]);
         let runs = slabs.flat_map(|slab| slab.chunks(run_length(tiling)));
-        runs.map(|run| Self { dtype: *dtype, tiles: run.iter().map(tile).collect() }).collect()
+        runs.map(|run| Self::new(*dtype, run.iter().map(tile).collect())).collect()
+    }
+
+    /// Its name leaves out the tiles' numbers, which change as a brick grows.
+    fn new(dtype: DType, tiles: Vec<SavedTile>) -> Self {
+        let cells = Vec::from_iter(tiles.iter().map(|tile| (&tile.shape, tile.hash)));
+        Self { dtype, file: Some(Digest::by_names(&(dtype, cells))), tiles }
     }
 
     /// The size of its cells, uncompressed.
@@ -45,19 +58,17 @@ impl Pack {
         file.into()
     }
 
-    /// The tiles in its file. None unless each of them decodes to the cells that it should.
-    fn decode(&self, mut file: Bytes) -> Option<Vec<EncodedCells>> {
+    /// The tiles in its file, unless the bytes fail their hash.
+    fn split(&self, mut file: Bytes) -> Option<Vec<StoredTile>> {
         let hash = file.split_off(file.len().checked_sub(HASH_BYTES)?);
         if Digest::of(&file).0 != *hash {
             return None;
         }
-        let mut cells = Buffer::default();
         let take = |tile: &SavedTile| {
             let len = file.try_get_u32_le().ok()? as usize;
             let encoded = (len <= file.len()).then(|| file.split_to(len))?;
-            let found = EncodedCells { hash: tile.hash, encoded };
-            found.unpack(self.dtype, &Region::of_shape(&tile.shape), &mut cells).ok()?;
-            Some(found)
+            let cells = EncodedCells { hash: tile.hash, encoded };
+            Some(StoredTile { region: Region::of_shape(&tile.shape), cells })
         };
         self.tiles.iter().map(take).collect()
     }
@@ -65,43 +76,46 @@ impl Pack {
 
 impl Vault {
     fn path_of(&self, pack: &Pack) -> String {
-        self.hashed("packs", Digest::by_names(pack))
+        self.hashed("packs", pack.file.unwrap_or_else(|| Digest::by_names(pack)))
     }
 
-    pub async fn has_pack(&self, pack: &Pack) -> Result<bool> {
-        Ok(self.depot.size(self.path_of(pack)).await?.is_some())
+    /// The entry under which a pack has a file here, which may be damaged.
+    pub async fn find_pack(&self, pack: &Pack) -> Result<Option<Pack>> {
+        let has_format_1 = self.at.begun.as_ref().is_some_and(|it| it.oldest_format == 1);
+        let older = has_format_1.then(|| Pack { file: None, ..pack.clone() });
+        for pack in older.into_iter().chain([pack.clone()]) {
+            if self.has(&self.path_of(&pack)).await? {
+                return Ok(Some(pack));
+            }
+        }
+        Ok(None)
     }
 
     pub async fn add_pack(&self, pack: &Pack, file: Bytes) -> Result<()> {
-        self.depot.add(self.path_of(pack), file).await
+        self.add(self.path_of(pack), file).await
     }
 
-    /// Reads a pack's tiles, and checks them on a core.
-    pub async fn read_pack(
-        &self,
-        pack: &Pack,
-        local: &LocalNode,
-        share: halocline_platform::Share,
-    ) -> Result<Vec<EncodedCells>> {
-        let (path, pack) = (self.path_of(pack), pack.clone());
-        let file = self.needed(&path).await?;
-        local
-            .workers()
-            .compute(share, move || pack.decode(file))
-            .await
-            .ok_or_else(|| damaged(&path))
-    }
-
-    /// Checks a pack that a new backup is about to share with an earlier one.
-    pub async fn verify_pack(
-        &self,
-        pack: &Pack,
-        local: &LocalNode,
-        share: halocline_platform::Share,
-    ) -> Result<()> {
-        match self.read_pack(pack, local, share).await {
-            Err(cause) if cause.kind == ErrorKind::Corrupt => Err(in_the_way(cause)),
-            read => read.map(drop),
+    /// Reads a pack's tiles, and checks on a core that each decodes to the cells that it should.
+    pub async fn read_pack(&self, pack: &Pack, share: Share) -> Result<Vec<EncodedCells>> {
+        let (path, dtype, pack) = (self.path_of(pack), pack.dtype, pack.clone());
+        let file = self.bound(pack.plain_bytes(), self.depot.read(path.clone(), FILE_BYTES));
+        let file = file.await?.ok_or_else(|| self.missing(&path))?;
+        let decode = move || {
+            let (tiles, mut cells) = (pack.split(file)?, Buffer::default());
+            let wrong =
+                tiles.iter().find(|it| it.cells.unpack(dtype, &it.region, &mut cells).is_err());
+            Some(wrong.cloned().map_or(Ok(tiles), Err))
+        };
+        match self.local.workers().compute(share, decode).await {
+            Some(Ok(tiles)) => return Ok(tiles.into_iter().map(|tile| tile.cells).collect()),
+            // The bytes are sound, so this node may have miscalculated.
+            Some(Err(wrong)) => {
+                let witnesses =
+                    Witnesses::new(self.local.catalog.clone(), self.local.peers.clone());
+                Box::pin(witnesses.check_decoding(dtype, wrong)).await;
+            }
+            None => {}
         }
+        Err(self.damaged(&path))
     }
 }

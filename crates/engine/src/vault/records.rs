@@ -2,9 +2,39 @@
 
 use std::collections::BTreeMap;
 
-use halocline_catalog::{LabelsRef, PinnedVersion, Revival, SpaceRules, Tenure};
-use halocline_core::{BrickId, DType, Digest, Layout, Schema};
+use bytes::Bytes;
+use halocline_catalog::{LabelsRef, PinnedVersion, RestorePart, Revival, SpaceRules, Tenure};
+use halocline_core::{BrickId, DType, Digest, Layout, Result, Schema, ensure};
 use serde::{Deserialize, Serialize};
+
+/// Rises whenever an earlier release would misread a backup. Every earlier format can still be read.
+pub const FORMAT: u32 = 2;
+/// The largest record. No larger one is written, and no more is read of one.
+pub const RECORD_BYTES: u64 = 256 << 20;
+/// The most that is read of a name's record in format 1, which holds all its versions.
+pub const LIST_BYTES: u64 = 4 << 30;
+
+/// A record that is ready to be written.
+pub struct Record {
+    pub hash: Digest,
+    pub(super) bytes: Bytes,
+}
+
+impl Record {
+    pub fn of(value: &impl Serialize) -> Result<Self> {
+        Self::of_bytes(rmp_serde::to_vec_named(value).expect("plain data always serialises"))
+    }
+
+    pub fn of_bytes(bytes: Vec<u8>) -> Result<Self> {
+        let len = bytes.len() as u64;
+        ensure!(
+            len <= RECORD_BYTES,
+            Invalid,
+            "a record would have {len} bytes, of {RECORD_BYTES} at most"
+        );
+        Ok(Self { hash: Digest::of(&bytes), bytes: bytes.into() })
+    }
+}
 
 /// The record from which all the others of one backup are reached.
 #[derive(Serialize, Deserialize)]
@@ -15,6 +45,13 @@ pub struct Root {
     pub rules: SpaceRules,
     /// For each name, a record that lists its [`SavedVersion`]s, oldest first.
     pub names: BTreeMap<String, Digest>,
+    /// In format 1 those lists hold the versions themselves, and since then their records' hashes.
+    #[serde(default = "first_format")]
+    pub format: u32,
+}
+
+fn first_format() -> u32 {
+    1
 }
 
 /// A [`Version`](halocline_catalog::Version), without what only its own cluster can use.
@@ -30,7 +67,7 @@ pub struct SavedVersion {
     created_ms: u64,
     is_edited: bool,
     restored_from: Option<u64>,
-    tenure: Tenure,
+    pub tenure: Tenure,
     /// Its [`SavedShards`].
     pub shards: Digest,
 }
@@ -49,6 +86,9 @@ pub type SavedBrick = Vec<Pack>;
 pub struct Pack {
     pub dtype: DType,
     pub tiles: Vec<SavedTile>,
+    /// The name of its file. One that format 1 wrote is named by the hash of this entry.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub file: Option<Digest>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -77,9 +117,18 @@ impl SavedVersion {
         }
     }
 
-    pub fn revival(&self, backup: Digest) -> Revival {
+    pub fn revival(&self, backup: Digest, part: RestorePart) -> Revival {
         let &Self { number, created_ms, is_edited, restored_from, .. } = self;
         let (user, tenure) = (self.user.clone(), self.tenure.clone());
-        Revival { backup, number, user, created_ms, is_edited, restored_from, tenure }
+        Revival {
+            backup,
+            number,
+            user,
+            created_ms,
+            is_edited,
+            restored_from,
+            tenure,
+            part: Some(part),
+        }
     }
 }

@@ -3,13 +3,13 @@
 //! A backup's `.begun` file is its first, and its `.finished` file its last. Only the second names
 //! the root record, so nothing of an unfinished backup can be taken for a whole one.
 
-use bytes::Bytes;
 use halocline_core::{Digest, Result, ensure, error};
 
-use super::{Root, Vault, damaged};
+use super::{FORMAT, Root, Vault};
+use crate::wire::Begun;
 
-/// Rises whenever an earlier release would misread a vault. Every earlier format can still be read.
-const FORMAT: u32 = 1;
+/// No more is read of any of these files.
+const FILE_BYTES: u64 = 4 << 10;
 const MARK: &str = "halocline-backup";
 const HEADING: &str = "Halocline backup, format ";
 
@@ -31,78 +31,92 @@ impl Listed {
 }
 
 impl Vault {
-    /// Makes an empty place a vault, and gives the text of the mark. A mark that was left on the own
-    /// disk of a node which lacks the mount has another random number.
-    pub async fn claim(&self, random: u64) -> Result<Bytes> {
-        let names = self.depot.names(self.url.clone()).await?;
+    /// Makes an empty place a vault, and gives the format of its first backup.
+    async fn claim(&self) -> Result<u32> {
+        let url = &self.at.url;
+        let names = self.names(url.clone()).await?;
         if !names.iter().any(|name| name == MARK) {
             ensure!(
                 names.iter().all(|name| name.starts_with(".draft-") || name == "lost+found")
-                    && self.depot.size(self.url.clone()).await?.is_none(),
+                    && !self.has(url).await?,
                 Conflict,
-                "{} holds something other than backups; choose an empty place",
-                self.url
+                "{url} holds something other than backups; choose an empty place"
             );
-            let text = format!("{HEADING}{FORMAT}\n{random:016x}\n");
-            self.depot.add(self.path(MARK), text.into()).await?;
+            self.add(self.path(MARK), format!("{HEADING}{FORMAT}\n").into()).await?;
         }
-        self.mark().await
+        self.oldest_format().await
     }
 
-    async fn mark(&self) -> Result<Bytes> {
-        let (url, path) = (&self.url, self.path(MARK));
+    async fn oldest_format(&self) -> Result<u32> {
+        let (url, path) = (&self.at.url, self.path(MARK));
         let absent = || error!(NotFound, "there is no backup at {url}: it has no file {MARK}");
-        let mark = self.depot.read(path.clone()).await?.ok_or_else(absent)?;
+        let mark = self.read(&path, FILE_BYTES).await?.ok_or_else(absent)?;
         let text = String::from_utf8_lossy(&mark);
         let format = text.lines().next().and_then(|it| it.strip_prefix(HEADING)?.parse().ok());
-        let format: u32 = format.ok_or_else(|| damaged(&path))?;
-        ensure!(
-            format == FORMAT,
-            Invalid,
-            "the backups at {url} have format {format}, and this release reads {FORMAT}; upgrade it"
-        );
-        Ok(mark)
+        self.check_format(format.ok_or_else(|| self.damaged(&path))?)
     }
 
-    /// Refuses a place in which this node does not see the mark that another saw.
-    pub async fn check_mark(&self, mark: &Bytes) -> Result<()> {
+    fn check_format(&self, format: u32) -> Result<u32> {
         ensure!(
-            self.depot.read(self.path(MARK)).await?.as_ref() == Some(mark),
+            format <= FORMAT,
             Invalid,
-            "the nodes do not all see the same files at {}; check that every node has the storage \
-             mounted, and back up again",
-            self.url
+            "the backups at {} have format {format}, and this release reads up to {FORMAT}; upgrade it",
+            self.at.url
         );
-        Ok(())
+        Ok(format)
+    }
+
+    fn begun_path(&self, id: &str) -> String {
+        self.path(&format!("backups/{id}.begun"))
+    }
+
+    /// Refuses a place in which this node does not see the first file of the backup that is being made.
+    pub async fn check_begun(&self) -> Result<()> {
+        let Some(Begun { id, text, .. }) = &self.at.begun else { return Ok(()) };
+        if self.read(&self.begun_path(id), FILE_BYTES).await?.as_ref() == Some(text) {
+            return Ok(());
+        }
+        let (url, advice) = (&self.at.url, "check that every node has the storage mounted");
+        Err(error!(Unavailable, "the nodes do not all see the same files at {url}; {advice}")
+            .into_final())
+    }
+
+    /// Does some work, which counts only if this node sees the true place both before and after.
+    pub async fn while_shared<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        self.check_begun().await?;
+        let outcome = work.await;
+        self.check_begun().await.and(outcome)
     }
 
     async fn list(&self) -> Result<Vec<Listed>> {
-        let files = self.depot.names(self.path("backups")).await?;
+        let files = self.names(self.path("backups")).await?;
         let mut all = Vec::from_iter(files.iter().filter_map(|file| Listed::parse(file)));
         all.sort();
         Ok(all)
     }
 
-    /// Gives a request's backup an id, unless it has one, and says whether it has finished.
-    pub async fn begin(&self, request: Digest) -> Result<(String, bool)> {
+    /// Begins a request's backup unless it has begun, and says whether it has finished.
+    pub async fn begin(&self, request: Digest) -> Result<(Begun, bool)> {
+        let oldest_format = self.claim().await?;
         let (all, tag) = (self.list().await?, format!("-{:.12}", request.to_string()));
-        if let Some(own) = all.iter().rfind(|it| it.id.ends_with(&tag)) {
-            return Ok((own.id.clone(), own.is_finished));
-        }
-        let id = format!("{}{tag}", 1 + all.last().map_or(0, |it| it.number));
-        self.depot.add(self.path(&format!("backups/{id}.begun")), "begun\n".into()).await?;
-        Ok((id, false))
+        let own = all.iter().rfind(|it| it.id.ends_with(&tag));
+        let next = || format!("{}{tag}", 1 + all.last().map_or(0, |it| it.number));
+        let id = own.map_or_else(next, |it| it.id.clone());
+        // A file that another node has left in an old copy of the place has another number.
+        let (path, random) = (self.begun_path(&id), self.local.platform.host.random());
+        self.add(path.clone(), format!("{random:016x}\n").into()).await?;
+        let text = self.read(&path, FILE_BYTES).await?.ok_or_else(|| self.missing(&path))?;
+        Ok((Begun { id, text, oldest_format }, own.is_some_and(|it| it.is_finished)))
     }
 
-    pub async fn finish(&self, root: &Root) -> Result<()> {
-        let text = format!("{}\n", self.put(root).await?);
-        self.depot.add(self.path(&format!("backups/{}.finished", root.id)), text.into()).await
+    pub async fn finish(&self, id: &str, root: Digest) -> Result<()> {
+        self.add(self.path(&format!("backups/{id}.finished")), format!("{root}\n").into()).await
     }
 
     /// The root record of the backup with this id, or of the newest, and its hash.
     pub async fn open(&self, id: Option<&str>) -> Result<(Digest, Root)> {
-        self.mark().await?;
-        let (url, all) = (&self.url, self.list().await?);
+        self.oldest_format().await?;
+        let (url, all) = (&self.at.url, self.list().await?);
         let advice = match all.iter().rfind(|it| it.is_finished) {
             Some(Listed { id, .. }) => format!("the newest that has finished is --backup {id}"),
             None => "none there has finished".into(),
@@ -118,10 +132,11 @@ impl Vault {
             "backup {id} at {url} is unfinished: it was interrupted, or is still running; {advice}"
         );
         let path = self.path(&format!("backups/{id}.finished"));
-        let text = self.needed(&path).await?;
+        let text = self.read(&path, FILE_BYTES).await?.ok_or_else(|| self.missing(&path))?;
         let digits = str::from_utf8(&text).ok().map(str::trim_end).filter(|it| it.len() == 32);
-        let hash = digits.and_then(|it| it.parse().ok()).ok_or_else(|| damaged(&path))?;
+        let hash = digits.and_then(|it| it.parse().ok()).ok_or_else(|| self.damaged(&path))?;
         let root: Root = self.get(hash).await?;
-        if root.id == *id { Ok((hash, root)) } else { Err(damaged(&path)) }
+        self.check_format(root.format)?;
+        if root.id == *id { Ok((hash, root)) } else { Err(self.damaged(&path)) }
     }
 }

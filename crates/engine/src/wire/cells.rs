@@ -58,14 +58,46 @@ pub struct Chore {
     pub cells: Option<(Box<Version>, Region)>,
 }
 
-/// A brick that is whole in a vault.
+/// A vault, as one node names it to another.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct VaultRef {
+    pub url: String,
+    /// The backup that is being made there.
+    pub begun: Option<Begun>,
+}
+
+impl VaultRef {
+    pub fn new(url: &str) -> Self {
+        Self { url: url.trim_end_matches('/').into(), begun: None }
+    }
+}
+
+/// A backup that has begun.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Begun {
+    pub id: String,
+    /// What its first file holds. A node that sees anything else does not share the place.
+    pub text: Bytes,
+    /// The format of the first backup in that place.
+    pub oldest_format: u32,
+}
+
+/// A brick that has all its files in a vault, as far as their writer knows.
 #[derive(Serialize, Deserialize)]
 pub struct Saved {
-    pub entry: Entry,
     /// The hash of its record there.
     pub record: Digest,
     /// The size of the packs that were not there before.
     pub copied_bytes: u64,
+}
+
+/// A brick that is sound in a vault.
+#[derive(Serialize, Deserialize)]
+pub struct Checked {
+    /// The size of its cells.
+    pub plain_bytes: u64,
+    /// The stored size of the tiles that the brick before it lacks.
+    pub added_bytes: u64,
 }
 
 /// A way to name a stored brick.

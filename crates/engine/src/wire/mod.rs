@@ -195,12 +195,18 @@ calls! {
 
     /// Has a node do some work on files.
     Control Perform { user: String, chore: Chore } -> Bytes;
-    /// Has a node copy a brick to the vault that has this mark. To `verify` is to read what is there.
-    Control SaveBrick {
-        user: u64, url: String, mark: Bytes, shard: ShardId, entry: Entry, time_axis: usize, verify: bool,
-    } -> Saved;
-    /// Has a node read all of a brick in a vault. The reply is the size of its cells.
-    Control CheckSaved { user: u64, url: String, record: Digest } -> u64;
+    /// Has a node try to begin a backup that another could not.
+    Control BeginBackup { vault: VaultRef, request: Digest } -> ();
+    /// Asks whether a node sees the backup that has begun in a vault.
+    Control SeePlace { vault: VaultRef } -> ();
+    /// Asks for the hash of the root of a backup, or of the newest.
+    Control OpenBackup { vault: VaultRef, id: Option<String> } -> Digest;
+    /// Has a node copy a brick to a vault.
+    Control SaveBrick { user: u64, vault: VaultRef, shard: ShardId, entry: Entry, time_axis: usize } -> Saved;
+    /// Has a node read all of a brick in a vault, and compare it with that of the version `before`.
+    Control CheckSaved { user: u64, vault: VaultRef, record: Digest, before: Option<Digest> } -> Checked;
+    /// Has a node read one record in a vault.
+    Control CheckRecord { vault: VaultRef, record: Digest, most_bytes: u64 } -> ();
 
     /// Has a replica read its whole copy of a shard. The reply lists the bricks that are sound.
     Control Check { shard: ShardId, manifest: Digest, is_member: bool } -> Vec<BrickId>;

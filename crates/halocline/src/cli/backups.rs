@@ -15,8 +15,8 @@ use crate::{
 pub struct Save {
     /// A file:// or s3:// URL that the nodes may write to. It is empty, or holds earlier backups
     url: String,
-    /// Also read and check the cells that earlier backups have put there
-    #[arg(long)]
+    /// It has no effect, since every backup reads and checks all its files
+    #[arg(long, hide = true)]
     verify: bool,
 }
 
@@ -71,7 +71,7 @@ impl Restore {
         let which =
             format!("backup {} of {}", done.backup, humantime::format_rfc3339_seconds(taken));
         let what = contents(&done);
-        let text = match done.versions_skipped {
+        let mut text = match done.versions_skipped {
             _ if check => format!("Checked {what} in {which}, and found no damage."),
             0 => format!("Restored {what} from {which}."),
             skipped => format!(
@@ -80,6 +80,19 @@ impl Restore {
                 counted(skipped, "version")
             ),
         };
+        if done.versions_gone > 0 {
+            let gone = counted(done.versions_gone, "version");
+            text += &format!(" That leaves out {gone} that came back and can no longer be read.");
+        }
+        if !done.names_changed.is_empty() {
+            let names = done.names_changed.join(", ");
+            text += &format!(" These have changed since they came back, and stay so: {names}.");
+        }
+        if !done.names_renumbered.is_empty() {
+            let names = done.names_renumbered.join(", ");
+            text +=
+                &format!(" These have new version numbers, as the old were used here: {names}.");
+        }
         out.show(&done, text);
         Ok(())
     }

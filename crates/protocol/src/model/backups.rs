@@ -11,7 +11,7 @@ pub struct NewBackup {
     pub request_id: String,
     /// The `file://` or `s3://` URL of a place that is empty, or holds earlier backups.
     pub url: String,
-    /// Reads and checks the cells that are there already, instead of only finding their files.
+    /// It has no effect, since every backup reads and checks all its files.
     #[serde(default)]
     pub verify: bool,
 }
@@ -51,6 +51,12 @@ pub struct Backup {
     pub versions: u64,
     /// Those that a restore passes over, since an earlier run brought them back.
     pub versions_skipped: u64,
+    /// Those that came back and have since been pruned, purged or expired. `versions` leaves them out.
+    pub versions_gone: u64,
+    /// The names that came back and have had another version since, which stays current.
+    pub names_changed: Vec<String>,
+    /// The names whose versions have new numbers, since this cluster had used the old ones.
+    pub names_renumbered: Vec<String>,
     /// The cells of all the versions, uncompressed.
     pub bytes_total: u64,
     /// Those that a restore has checked, or need not.

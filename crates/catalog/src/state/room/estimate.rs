@@ -46,6 +46,9 @@ impl Ratio {
 impl State {
     /// What all of a job's stages are expected to write.
     pub(super) fn estimate(&self, job: &Submission) -> u64 {
+        if let Some(part) = job.restore_part() {
+            return part.bytes;
+        }
         let previous = self.open(&job.output, None).ok();
         // A stage's plain size, and the ratios that it may be compressed by.
         let describe = |stage: &Stage| {

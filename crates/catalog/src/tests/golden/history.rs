@@ -276,6 +276,12 @@ impl History {
         history.run(BackupChange::Renew(token("backup")));
         history.run(BackupChange::Unpin(token("another backup")));
         history.run(BackupChange::AdoptRules(<_>::default()));
+        let [ended, running] =
+            ["ended", "running"].map(|it| crate::Ticket { restore: token(it), fence: 1 });
+        history.run(BackupChange::TakeRestore(ended, "1-a".into()));
+        history.run(BackupChange::EndRestore(ended, Ok(<_>::default())));
+        history.run(BackupChange::TakeRestore(running, "1-a".into()));
+        history.run(BackupChange::RenewRestore(running));
         history.run(change::Seal { id: 4 });
         history.run(change::Resume { id: 4 });
         history

@@ -312,6 +312,9 @@ impl Reads {
         };
         self.add(read::Pinned { id: token("backup"), after: 0 }, pinned);
         self.add(read::Revived { name: "mean".into(), backup: token("backup") }, <_>::default());
+        let restore = crate::Restore { backup: "1-a".into(), fence: 1, ending: Some(Ok(())) };
+        self.add(read::Restore { id: token("restore") }, Some(restore));
+        self.add(read::RestoreRoom { backup: token("backup") }, crate::RestoreRoom(Some(9)));
     }
 }
 

@@ -102,7 +102,8 @@ impl Maker {
                 )))
             }
             Op::Revive { url, shards } => {
-                let vault = Vault::new(services.outside.clone(), &url);
+                let vault =
+                    Vault::new(local, services.outside.clone(), crate::wire::VaultRef::new(&url));
                 Kind::Revive(Box::new(ReviveMaker::new(shared, reuse, vault, shards)))
             }
             Op::Upload => Kind::Upload,

@@ -6,7 +6,7 @@ use std::{
 };
 
 use futures::{StreamExt, TryStreamExt, stream};
-use halocline_core::{BrickId, Digest, Result, ShardId, error};
+use halocline_core::{BrickId, Digest, Error, ErrorKind, Result, ShardId, error};
 use halocline_store::{Contents, Entry, Key};
 use tokio::sync::OnceCell;
 
@@ -42,7 +42,7 @@ impl ReviveMaker {
 
     pub async fn make(&self, shard: ShardId, brick: BrickId) -> Result<Made> {
         let Context { plan, progress, .. } = &*self.context;
-        let record = self.record_of(shard.index, brick).await?;
+        let record = self.record_of(shard.index, brick).await.map_err(|it| self.own(it))?;
         let key =
             plan.brick_key(brick, plan.cache_key(&plan.cells_of(brick), &("revived", record)));
         let _lock = self.reuse.lock(key.cache_key).await;
@@ -50,7 +50,17 @@ impl ReviveMaker {
             return Ok(placed.into_made(Origin::Linked));
         }
         let _phase = progress.enter(brick, Phase::Copying);
-        self.write(shard, key, self.vault.get(record).await?).await
+        self.write(shard, key, self.vault.get(record).await.map_err(|it| self.own(it))?).await
+    }
+
+    /// The backup has just been checked, so a failure to read it is taken for this node's own. It
+    /// fails only the task, which another node can then do.
+    fn own(&self, cause: Error) -> Error {
+        let me = &self.context.local.me().addr;
+        match cause.kind {
+            ErrorKind::Internal => cause,
+            _ => error!(Unavailable, "node {me} cannot read the backup, and says: {cause}"),
+        }
     }
 
     async fn record_of(&self, index: u32, brick: BrickId) -> Result<Digest> {
@@ -84,7 +94,8 @@ impl ReviveMaker {
         let bytes = local.draft_bytes(&form) + packs.iter().map(Pack::plain_bytes).sum::<u64>();
         let memory = resources.reserve_inputs(bytes).await;
         let read = |pack: Pack| async move {
-            let tiles = self.vault.read_pack(&pack, local, account.share).await?;
+            let tiles =
+                self.vault.read_pack(&pack, account.share).await.map_err(|it| self.own(it))?;
             Result::<_>::Ok(Vec::from_iter(pack.tiles.iter().map(|it| it.number).zip(tiles)))
         };
         let reads = stream::iter(packs).map(read).buffer_unordered(PACKS_AT_ONCE);
