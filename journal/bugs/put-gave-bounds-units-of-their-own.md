@@ -6,8 +6,6 @@
 
 **Fix.** `_dated_cells.py` asks the cluster what the units mean, and spells them so that xarray agrees. Bounds take the units of their encoded owner, or those that are stored. A missing time is NaN.
 
-**What is left.** Exports and Zarr URLs still give cells their stored spelling. They show a missing cftime date as the origin, since the header is written before any cell is seen, and can give a time new units without its bounds. Hiding every such variable from xarray would spoil sound exports, so these need a pass over the cells first.
-
 **Tests.** `test_dated_cells.py`.
 
 **Cost.** Each variable of dates takes two more requests to read. New bounds that were made in memory are float64.

@@ -10,7 +10,7 @@ import xarray as xr
 
 import halocline
 from importing import Importer, importer
-from support import fresh
+from support import fresh, run
 
 
 @pytest.fixture(scope="module")
@@ -85,3 +85,36 @@ def test_cells_give_the_dates_of_their_coordinate(
     peaks = halocline.Dataset({"peak": sst.idxmax("time")}).compute().peak
     assert peaks.values[0] == sst.time.values[1]
     assert peaks[1].isnull()
+
+
+@pytest.mark.parametrize(
+    ("units", "calendar"),
+    [("hours since 2000-01-01 00:00:00 UTC+8", "standard"), ("days since 01-JAN-1990", "noleap")],
+)
+def test_exported_cells_give_their_dates_or_stay_numbers(
+    site: Importer, units: str, calendar: str
+) -> None:
+    time = ("time", [3, 4], {"units": units, "calendar": calendar})
+    cells = xr.DataArray([[1, np.nan], [2, np.nan]], {"time": time}, ["time", "x"])
+    sst = site.client.put(fresh(), cells)
+    peaks = run(sst.idxmax("time"))
+    peaks[:1].to_netcdf(at_sea := site.path(".nc"))
+    assert xr.load_dataarray(at_sea).values[0] == sst.time.values[1]
+    peaks.to_zarr(here := site.path())
+    peaks.export(f"file://{(there := site.path())}")
+    for store in here, there:
+        assert xr.open_zarr(store)[peaks.name].isnull().values.tolist() == [False, True]
+
+
+def test_exported_bounds_take_the_new_units_of_their_times(site: Importer) -> None:
+    path = means(site, 1 / 24, units="days since 2000-01-01")
+    site.client.import_dataset(fresh(), f"file://{path}").to_netcdf(out := site.path(".nc"))
+    raw = xr.load_dataset(out, decode_times=False)
+    assert (raw.edges.units, raw.edges[0].values.tolist()) == (raw.time.units, [-11, 13])
+
+
+def test_variables_with_the_same_dates_in_other_units_are_exported(site: Importer) -> None:
+    sst = site.load(means(site, 24, units="days since 1950-01-01"))
+    both = halocline.Dataset({"sst": sst, "daily": sst.resample(time="D").mean()})
+    both.to_netcdf(out := site.path(".nc"))
+    assert xr.load_dataset(out).daily.values.tolist() == [1, 2]

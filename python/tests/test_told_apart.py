@@ -229,3 +229,11 @@ def test_labels_that_cannot_be_read_are_not_made_alike(site: Importer) -> None:
         assert "told apart" in site.refusal(*saved(site, file))
         with pytest.raises(halocline.Invalid, match="told apart"):
             site.client.put(fresh(), file.sst)
+
+
+def test_a_job_in_place_keeps_the_arrays_key(site: Importer) -> None:
+    casts = xr.DataArray([1.0, 2], {"cast": ("obs", [1, 2])}, ["obs"])
+    array = site.client.put(fresh(), casts, key="cast")
+    array.clip(0, 9).drop_attrs().submit(array.name, overwrite=True).result()
+    with pytest.raises(halocline.Invalid, match="already has"):
+        site.client.put(array.name, casts, append_dim="obs")

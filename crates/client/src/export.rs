@@ -4,12 +4,15 @@ use std::{
     path::PathBuf,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
-use halocline_core::{Labels, Region, Result, Schema, Step, ensure, error};
-use halocline_formats::{Collection, Member, NetcdfExport, ZarrExport};
+use halocline_core::{DType, Labels, Region, Result, Schema, Step, ensure, error};
+use halocline_formats::{
+    Collection, Member, NetcdfExport, Recount, ZarrExport, ZarrStore, cast, hides_missing_cells,
+    shield_cells,
+};
 use parking_lot::RwLock;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use serde::Deserialize;
@@ -44,6 +47,7 @@ pub struct Chosen {
     array: ArrayInfo,
     /// Counted from the array's first.
     pub cells: Schema,
+    recount: Option<Recount>,
 }
 
 impl Client {
@@ -63,7 +67,7 @@ impl Client {
                 cells.dropped |= u8::from(!planned.schema.dims.contains(dim)) << axis;
             }
         }
-        Ok(Chosen { name, array, cells })
+        Ok(Chosen { name, array, cells, recount: None })
     }
 
     /// Exports one [selection](Client::selection), or those of a dataset with its own labels. It
@@ -88,14 +92,11 @@ impl Client {
             to.check_for_nodes(cells.region == whole && cells.dropped == 0)?;
             return self.export(array, url, show).await;
         }
-        let mut members = Vec::new();
-        for Chosen { name, array, cells } in chosen {
-            let whole = Region::of_shape(&array.schema.shape);
-            let labels = self.exported_labels(array).await?.select(&whole, cells)?;
-            let mut schema = cells.shown();
-            schema.region = schema.region.plus(&cells.squeeze(&array.schema.grid_origin));
-            members.push(Member { name: name.clone(), schema, labels });
+        let (mut members, mut chosen) = (Vec::new(), chosen.to_vec());
+        for one in &mut chosen {
+            members.push(self.member(one).await?);
         }
+        let chosen = &chosen[..];
         let arrays = match (&members[..], dataset) {
             ([Member { name, schema, labels }], None) => Collection::one(name, schema, labels),
             (_, labels) => Collection::dataset(members, labels.unwrap_or_default())?,
@@ -112,6 +113,39 @@ impl Client {
                 draft.await?.finish(NetcdfExport::finish)
             }
         }
+    }
+
+    /// How a selection is to be described. It notes any conversion that its cells then need.
+    async fn member(&self, chosen: &mut Chosen) -> Result<Member> {
+        let Chosen { name, array, cells, recount } = chosen;
+        let (whole, mut schema) = (Region::of_shape(&array.schema.shape), cells.shown());
+        let mut labels = self.exported_labels(array).await?.select(&whole, cells)?;
+        schema.region = schema.region.plus(&cells.squeeze(&array.schema.grid_origin));
+        *recount = Recount::new(name, schema.dtype, &mut labels);
+        if hides_missing_cells(&labels.attrs, schema.dtype)
+            && self.has_missing(array, cells).await?
+        {
+            shield_cells(&mut labels.attrs);
+        }
+        if recount.is_some() {
+            schema.dtype = DType::Float64;
+        }
+        Ok(Member { name: name.clone(), schema, labels })
+    }
+
+    /// Reads some cells to see whether any is missing.
+    async fn has_missing(&self, array: &ArrayInfo, cells: &Schema) -> Result<bool> {
+        let (found, dtype) = (Arc::new(AtomicBool::new(false)), cells.dtype);
+        let store = ZarrStore::new(&array.name, &cells.shown(), &Labels::default())?;
+        let parts = store.parts(&cells.squeeze(&array.tile_shape));
+        let (parts, seen) = (parts.iter().map(|part| cells.stored(part)).collect(), found.clone());
+        let look = move |_: &Region, cells: &[u8]| {
+            let cells = cast(cells.to_vec(), dtype, DType::Float64);
+            let is_missing = |cell: &[u8; 8]| f64::from_le_bytes(*cell).is_nan();
+            seen.fetch_or(cells.as_chunks().0.iter().any(is_missing), Relaxed);
+            Ok(())
+        };
+        self.download(array, parts, look).await.map(|()| found.load(Relaxed))
     }
 
     /// Downloads each part of each selection, and writes it to some files.
@@ -132,9 +166,11 @@ impl Client {
         for (nth, parts) in all_parts.into_iter().enumerate() {
             let (writer, progress, all) =
                 (draft.0.clone(), progress.clone(), chosen[nth].cells.clone());
+            let recount = chosen[nth].recount.clone();
             let sink = move |part: &Region, cells: &[u8]| {
                 let part = Region::from_iter(all.squeeze(&part.minus(&all.region.start()).0));
-                writer.write(nth, &part, cells)?;
+                let recounted = recount.as_ref().map(|it| it.apply(cells)).transpose()?;
+                writer.write(nth, &part, recounted.as_deref().unwrap_or(cells))?;
                 let ((show, done), bytes) = (&*progress, cells.len() as u64);
                 show(done.fetch_add(bytes, Relaxed) + bytes);
                 Ok(())

@@ -100,7 +100,9 @@ impl Gateway {
         news: &Mutex<Exported>,
     ) -> Result<()> {
         let (name, schema) = (&version.name, version.schema.shown());
-        let store = ZarrStore::new(name, &schema, &labels.await?)?;
+        let mut labels = labels.await?;
+        halocline_formats::shield_unread_cells(&mut labels.attrs, schema.dtype);
+        let store = ZarrStore::new(name, &schema, &labels)?;
         let (at, of) = (url.clone(), version.clone());
         let mark =
             self.blocking_at(&url, move |gateway| Mark::claim(&gateway.places, &at, &of)).await?;

@@ -80,7 +80,11 @@ pub fn plan(sources: &[Source], steps: &[Step], copies: u32) -> Result<Calculati
         }
         _ => !has_labels,
     };
-    let labels = (!is_shared).then(|| result.labels.written());
+    let mut labels = (!is_shared).then(|| result.labels.written());
+    // An output that replaces the first source needs its keys, even if a step drops the attributes.
+    if let (Some(own), Some((first, _))) = (&mut labels, &sources[0].labels) {
+        own.attrs.extend(first.attrs.get(Labels::KEYS).map(|it| (Labels::KEYS.into(), it.clone())));
+    }
     Ok(Calculation { formulas, output: result.schema, labels, steps })
 }
 

@@ -42,8 +42,23 @@ pub async fn base(api: &Api, name: &str) -> Result<Version> {
 /// What a version remembers of its sources without showing it.
 pub fn records(version: &Version, stored: &Labels) -> Result<Attrs> {
     // A job's output shares its source's stored labels, and is another variable.
-    let is_output = matches!(present::origin(&version.description)?, Origin::Derive { .. });
-    Ok(if is_output { Attrs::new() } else { halocline_formats::records(&stored.attrs) })
+    let Origin::Derive { source, .. } = present::origin(&version.description)? else {
+        return Ok(halocline_formats::records(&stored.attrs));
+    };
+    // But one that replaces its source takes the same appends, so it keeps the keys that guard them.
+    let (mut keys, mut records) = (Keys::read(&stored.attrs), Attrs::new());
+    keys.0.retain(|dim, key| {
+        let is_kept = |name: &String| {
+            stored
+                .coords
+                .iter()
+                .any(|it| it.name == *name && (it.dims.is_empty() || it.dims.contains(dim)))
+        };
+        let guards = key.is_given && !key.labels.is_empty() && version.schema.axis(dim).is_ok();
+        source == version.name && guards && key.labels.iter().all(is_kept)
+    });
+    keys.write(&mut records);
+    Ok(records)
 }
 
 /// A version's labels with its [`records`], which an export keeps for the restored array.

@@ -58,7 +58,8 @@ pub(super) async fn view(api: &Api, version: &Version) -> Result<Arc<ZarrView>> 
         let (stored, version) = (api.catalog().labels(&version.labels).await?, version.clone());
         dates::confirm(api, &version, &stored).await?;
         blocking(move || {
-            let labels = present::labels(&version, &stored)?;
+            let mut labels = present::labels(&version, &stored)?;
+            halocline_formats::shield_unread_cells(&mut labels.attrs, version.schema.dtype);
             let view = ZarrView::new(&version.name, &version.schema.shown(), &labels)?;
             Ok::<_, Error>((Arc::new(view), METADATA_BYTES + present::label_bytes(&labels)))
         })

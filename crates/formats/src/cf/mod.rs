@@ -12,6 +12,7 @@ mod marks;
 mod meaning;
 mod periods;
 mod portable;
+mod portable_cells;
 mod scale;
 mod spans;
 mod ticks;
@@ -35,7 +36,10 @@ pub use marks::{Declared, FLOAT_FILL};
 pub use meaning::{ASSUME_SAME, Meaning};
 pub use periods::Frequency;
 pub use portable::{portable, shield_missing_times, unshield};
-pub use scale::{Scale, Sense};
+pub use portable_cells::{
+    Recount, hides_missing_cells, respell_cells, shield_cells, shield_unread_cells,
+};
+pub use scale::{Scale, Sense, nanoseconds_to};
 pub use spans::{Rounding, Span, first_repeat, is_written_alike, same_but_for_nanoseconds, spans};
 pub use ticks::Ticks;
 pub use time::{SECOND, TimeUnits, duration};

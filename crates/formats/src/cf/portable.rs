@@ -62,7 +62,7 @@ pub fn portable(mut coord: Coord) -> Coord {
 }
 
 /// The word that xarray decodes times by, and the same in a form that only other readers know.
-const SINCE: [&str; 2] = ["since", "SINCE"];
+pub(super) const SINCE: [&str; 2] = ["since", "SINCE"];
 
 /// Keeps xarray from decoding a [`portable`] coordinate with cftime, if a time is missing from it.
 /// It would show the origin there.
@@ -90,22 +90,22 @@ pub fn unshield(attrs: &mut Attrs) {
     respell(attrs, SINCE[1], SINCE[0]);
 }
 
-fn respell(attrs: &mut Attrs, from: &str, to: &str) {
+pub(super) fn respell(attrs: &mut Attrs, from: &str, to: &str) {
     if let Some(Value::String(units)) = attrs.get_mut("units") {
         *units = units.replace(from, to);
     }
 }
 
 /// Some dates, and units to write them in.
-struct Encoding<'a> {
+pub(super) struct Encoding<'a> {
     timeline: &'a Timeline,
     units: TimeUnits,
     /// Whether xarray would decode them with pandas, rather than with cftime.
-    is_for_pandas: bool,
+    pub is_for_pandas: bool,
 }
 
 impl<'a> Encoding<'a> {
-    fn new(timeline: &'a Timeline, units: TimeUnits) -> Self {
+    pub fn new(timeline: &'a Timeline, units: TimeUnits) -> Self {
         let is_for_pandas = timeline.fits_datetime64(timeline.present().chain([units.origin]))
             && timeline.present().all(|instant| (instant - units.origin).abs() <= i64::MAX.into());
         Self { timeline, units, is_for_pandas }

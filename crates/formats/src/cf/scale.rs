@@ -3,12 +3,12 @@
 use halocline_core::{Attrs, Coord, CoordValues, DType, Result, ensure, error};
 
 use super::{
-    Date, Meaning, chain, counts_time,
+    Date, Meaning, chain, counts, counts_time,
     dates::calendar,
     digits::has_digit_dates,
     is_time,
     join::{express, time_units},
-    positions, time_step,
+    positions, time_step, without_gaps,
 };
 
 /// The attributes that make numbers times. xarray marks durations with a `dtype`.
@@ -125,6 +125,15 @@ impl Scale {
         Ok(labels)
     }
 
+    /// Times, as numbers on this scale, which counts time.
+    pub fn count(&self, times: &Coord) -> Result<Vec<f64>> {
+        let places = positions(&self.ticks, &self.ticks)?;
+        let (origin, step) = (places[0].0, places[1].0 - places[0].0);
+        let count = |length: i128| (length / step) as f64 + (length % step) as f64 / step as f64;
+        let lengths = nanoseconds_to(times, &self.ticks, origin)?.into_iter();
+        Ok(lengths.map(|it| it.map_or(f64::NAN, count)).collect())
+    }
+
     /// The first instants of written dates.
     fn read_dates(&self, texts: &[String]) -> Result<Coord> {
         let calendar = calendar(&self.ticks)?;
@@ -157,4 +166,11 @@ impl Scale {
         let start = finest.filter(|_| !is_alike).map(|it| Coord { values: none, ..it.clone() });
         chain(&Vec::from_iter(start.iter().chain(&pieces))).map_err(|(_, cause)| cause)
     }
+}
+
+/// The length to each time that is not missing, from an instant in the calendar of `like`.
+pub fn nanoseconds_to(times: &Coord, like: &Coord, origin: i128) -> Result<Vec<Option<i128>>> {
+    let mut present = positions(&without_gaps(times)?, like)?.into_iter();
+    let next = |count: Option<_>| count.and_then(|_| present.next()).map(|(at, _)| at - origin);
+    Ok(counts(times)?.into_iter().map(next).collect())
 }

@@ -92,9 +92,14 @@ fn shared_coords(members: &mut [Member]) -> Result<BTreeMap<String, Coord>> {
         for coord in &labels.coords {
             let due = all.entry(coord.name.clone()).or_insert_with(|| coord.clone());
             let means_same = |attr: &&str| due.attrs.get(*attr) == coord.attrs.get(*attr);
+            let has_same_times = || {
+                crate::counts_time(due)
+                    && matches!((crate::positions(due, due), crate::positions(coord, due)), (Ok(a), Ok(b)) if a == b)
+            };
             ensure!(
-                (&due.dims, &due.values) == (&coord.dims, &coord.values)
-                    && ["units", "calendar"].iter().all(means_same),
+                due.dims == coord.dims
+                    && (due.values == coord.values && ["units", "calendar"].iter().all(means_same)
+                        || has_same_times()),
                 Invalid,
                 "the coordinate {:?} of {name:?} is not that of an earlier variable; select the \
                  same labels from all, or drop it",

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use halocline_core::{Attrs, Coord, Labels, Schema, check_name};
 
 use super::collection::Beside;
-use crate::cf::{portable, shield_missing_times, strip_encoding};
+use crate::cf::{portable, respell_cells, shield_missing_times, strip_encoding};
 use crate::integrity::{ExportedGrid, records};
 
 /// The array as a file describes it: with names that fit, no attribute that a reader would decode
@@ -29,6 +29,7 @@ pub fn filed(
         attrs: strip_encoding(&labels.attrs),
         coords: coords.map(portable).map(shield_missing_times).collect(),
     };
+    respell_cells(&mut filed.attrs);
     let mut records = records::for_export(&labels.attrs, &mut filed, &beside.names);
     records.extend([ExportedGrid::record(schema)]);
     let unindexed = filed.coords.iter().filter(|coord| !coord.dims.contains(&coord.name));

@@ -6,7 +6,7 @@ use halocline_core::{
     Action, Attrs, Coord, CoordValues, DType, Function, Gather, Result, Table, error,
 };
 use halocline_formats::{
-    Scale, Sense, counts_time, dates, is_time, measurable, positions, time_step, without_gaps,
+    Scale, Sense, counts_time, dates, is_time, measurable, nanoseconds_to, positions, time_step,
 };
 
 use super::{Lowering, regrid::Axis};
@@ -148,32 +148,17 @@ pub fn measured(coord: &Coord, like: &Coord) -> Result<Vec<f64>> {
     let measure = || {
         let is_converted = counts_time(like) && coord.attrs.get("units") != like.attrs.get("units");
         match time_step(like)? {
-            None if is_converted => counted_as(coord, &Scale::of(&like.attrs)),
+            None if is_converted => Scale::of(&like.attrs).count(coord),
             None => Ok(numbers(&measurable(coord)?)?.map(Weak::float).collect()),
-            Some(_) => since(coord, like, positions(like, like)?[0].0),
+            Some(_) => {
+                let lengths = nanoseconds_to(coord, like, positions(like, like)?[0].0)?;
+                Ok(lengths.into_iter().map(|it| it.map_or(f64::NAN, |it| it as f64)).collect())
+            }
         }
     };
     measure().map_err(|cause: halocline_core::Error| {
         error!(Invalid, "cannot measure along {:?}: {cause}", like.name)
     })
-}
-
-/// Times, as numbers on a scale that counts time.
-pub fn counted_as(times: &Coord, scale: &Scale) -> Result<Vec<f64>> {
-    let ticks = scale.with_values(CoordValues::Numbers(DType::Int8, vec![0, 1].into()));
-    let places = positions(&ticks, &ticks)?;
-    let (origin, step) = (places[0].0, (places[1].0 - places[0].0) as f64);
-    Ok(since(times, &ticks, origin)?.into_iter().map(|it| it / step).collect())
-}
-
-/// The nanoseconds to some times from an instant in the calendar of `like`.
-fn since(times: &Coord, like: &Coord, origin: i128) -> Result<Vec<f64>> {
-    let mut present = positions(&without_gaps(times)?, like)?.into_iter();
-    let next = |label: Weak| label.float().is_finite().then(|| present.next())?;
-    Ok(numbers(times)?
-        .map(next)
-        .map(|at| at.map_or(f64::NAN, |at| (at.0 - origin) as f64))
-        .collect())
 }
 
 /// A coordinate's numbers as xarray fits them. Times are in nanoseconds, and dates from 1970.

@@ -11,7 +11,7 @@ use halocline_formats::{Sense, counts_time};
 use super::{
     Lowering,
     broadcast::{Argument, Term},
-    coordinates::{counted_as, float_bytes, index, index_of, since_epoch},
+    coordinates::{float_bytes, index, index_of, since_epoch},
     regrid::{Axis, List},
 };
 use crate::{
@@ -319,7 +319,7 @@ impl Lowering<'_> {
             }
             _ if !levels.attrs.contains_key("units") => plain,
             _ if counts_time(&admitted?) && cells.labels.attrs.contains_key("units") => {
-                counted_as(levels, &scale)?
+                scale.count(levels)?
             }
             _ => plain,
         };

@@ -1,0 +1,82 @@
+//! Cells that are dates, written so that other programs find the dates in them that Halocline does.
+
+use halocline_core::{Attrs, CoordValues, DType, Labels, Result};
+
+use super::{
+    Scale, TimeUnits, Timeline, is_time,
+    portable::{Encoding, SINCE, portable, respell},
+    text,
+};
+
+/// The origin of some cells' units, as a coordinate.
+fn origin(attrs: &Attrs) -> halocline_core::Coord {
+    Scale::of(attrs).with_values(CoordValues::Numbers(DType::Int8, vec![0].into()))
+}
+
+/// Gives the units of cells a spelling that every reader takes alike. If there is none, as for weeks,
+/// it keeps xarray from decoding them.
+pub fn respell_cells(attrs: &mut Attrs) {
+    let Ok(own) = Timeline::read(&origin(attrs)) else { return };
+    let (plain, is_shielded) =
+        (portable(origin(attrs)), text(attrs, "units").is_some_and(|it| it.contains(SINCE[1])));
+    let counts_alike = Timeline::read(&plain).is_ok_and(|it| same(it.units, own.units));
+    if counts_alike {
+        attrs.extend(plain.attrs);
+    }
+    if is_shielded || !counts_alike {
+        shield_cells(attrs);
+    }
+}
+
+fn same(a: TimeUnits, b: TimeUnits) -> bool {
+    (a.step, a.origin) == (b.step, b.origin)
+}
+
+/// Whether xarray would decode such cells with cftime, and so show a missing one as the origin.
+pub fn hides_missing_cells(attrs: &Attrs, dtype: DType) -> bool {
+    let timeline = Timeline::read(&origin(attrs));
+    dtype.is_float() && timeline.is_ok_and(|it| !Encoding::new(&it, it.units).is_for_pandas)
+}
+
+/// Keeps xarray from decoding some cells, so that it shows numbers.
+pub fn shield_cells(attrs: &mut Attrs) {
+    respell(attrs, SINCE[0], SINCE[1]);
+}
+
+/// The same for cells that nobody has read, if a missing one would be hidden.
+pub fn shield_unread_cells(attrs: &mut Attrs, dtype: DType) {
+    if hides_missing_cells(attrs, dtype) {
+        shield_cells(attrs);
+    }
+}
+
+/// The conversion of bounds to the units that an export gives their coordinate, as CF requires.
+#[derive(Clone)]
+pub struct Recount {
+    from: (Scale, DType),
+    to: Scale,
+}
+
+impl Recount {
+    /// That of the variable `name`, if it holds bounds in other units. Its labels get the new ones.
+    pub fn new(name: &str, dtype: DType, labels: &mut Labels) -> Option<Self> {
+        let owns = |attrs: &Attrs| {
+            ["bounds", "climatology"].iter().any(|it| text(attrs, it) == Some(name))
+        };
+        let owner = labels.coords.iter().find(|it| owns(&it.attrs) && is_time(&it.attrs))?;
+        let due = portable(owner.clone()).attrs;
+        let recount = Self { from: (Scale::of(&labels.attrs), dtype), to: Scale::of(&due) };
+        recount.from.0.step().and(recount.to.step())?;
+        recount.from.0.check_same_times(&recount.to).err()?;
+        Scale::forget_time(&mut labels.attrs);
+        labels.attrs.extend(origin(&due).attrs);
+        Some(recount)
+    }
+
+    /// Some of its cells, as float64.
+    pub fn apply(&self, cells: &[u8]) -> Result<Vec<u8>> {
+        let times =
+            self.from.0.with_values(CoordValues::Numbers(self.from.1, cells.to_vec().into()));
+        Ok(self.to.count(&times)?.into_iter().flat_map(f64::to_le_bytes).collect())
+    }
+}
