@@ -9,6 +9,7 @@ import numpy as np
 import xarray as xr
 
 from ._builder import Builder
+from ._labels import encode_coord
 from ._select import MISSING, label
 from .errors import Invalid
 
@@ -19,13 +20,13 @@ if TYPE_CHECKING:
 def take(plan: Plan, indexers: Mapping[str, Any], near: Mapping[str, Any] | None) -> Plan:
     """Takes lists of indices, or with `near` of labels. DataArrays on one dimension are points."""
     for to, lists in by_dimension(indexers).items():
-        indices, labels = {}, {}
+        indices, labels = {}, []
         for dim, given in lists.items():
             if given.dtype.kind == "b":
                 plan = fitted(plan, given.rename({to: dim}) if to != dim else given, dim)
                 indices[dim] = np.flatnonzero(given.values).tolist()
             elif near is not None:
-                labels[dim] = [MISSING if it is None else label(it) for it in given.values]
+                labels.append(encode_coord(dim, xr.Variable(to, _alike(given.values))))
             elif given.size and given.dtype.kind not in "iu":
                 raise Invalid(f"isel takes whole numbers, not {given.dtype}; use sel for labels")
             else:
@@ -58,6 +59,13 @@ def by_dimension(indexers: Mapping[str, Any]) -> dict[str, dict[str, xr.DataArra
         if not all(it.equals(labels[0]) for it in labels):
             raise Invalid(f"the lists' coordinates differ on {to!r}; give them the same labels")
     return found
+
+
+def _alike(labels: Any) -> Any:
+    """Labels in one type. Python's own objects become numbers or text, as one would by itself."""
+    if labels.dtype != object or all(hasattr(it, "calendar") for it in labels):
+        return labels
+    return np.array([MISSING if it is None else label(it) for it in labels])
 
 
 def as_list(dim: str, one: Any) -> xr.DataArray:

@@ -201,3 +201,30 @@ def test_integers_in_bins_are_exact_or_fail_the_job(client: halocline.Client) ->
     np.testing.assert_array_equal(groups.sum().values, [1, 5, np.nan])
     with pytest.raises(halocline.JobFailed, match="float64"):
         groups.max().compute()
+
+
+def test_lists_take_what_xarray_takes(client: halocline.Client) -> None:
+    times = pd.date_range("2000", periods=70_000, freq="h")
+    assert line(client, times).sel(z=times[::-1])[0].item() == len(times) - 1
+    leads = line(client, pd.to_timedelta([0, 36], "h"))
+    assert leads.sel(z=["1 days 12:00:00"]).item() == 1
+    assert leads.drop_vars("z").sel(z=[1]).item() == 1
+
+
+def test_half_a_duration_is_a_duration(client: halocline.Client) -> None:
+    leads = line(client, pd.to_timedelta([0, 36], "h"))
+    assert (leads.idxmax("z") / 2).units == "hours"
+    assert "units" not in (leads.coordinate("z") / 3.6e12).attrs
+
+
+def test_two_spellings_of_a_unit_need_no_conversion(client: halocline.Client) -> None:
+    parts = [line(client, [1.1], units="s"), line(client, [2.2], units="seconds")]
+    assert halocline.concat(parts, "z").z.values.tolist() == [1.1, 2.2]
+
+
+def test_further_coordinates_in_digits_are_kept(client: halocline.Client) -> None:
+    day = "z", [20000131, 20000202], {"units": "YYYYMMDD"}
+    hour = "z", [2000013100, 2000013112], {"units": "YYYYMMDDHH"}
+    x = line(client, [0, 2]).assign_coords(day=day, hour=hour)
+    for plan in x.coarsen(z=2).mean(), x.interp(z=[1]):
+        assert (plan.day.item(), plan.hour.item()) == (20000201, 2000013106)

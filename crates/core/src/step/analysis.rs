@@ -25,9 +25,9 @@ pub struct Apply {
 pub struct Take {
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub indices: BTreeMap<String, Vec<i64>>,
-    /// Lists that are found as `sel` finds one label.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub labels: BTreeMap<String, Vec<Label>>,
+    /// Lists that are found as `sel` finds one label. Each is named for its dimension.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub labels: Vec<WrittenCoord>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub method: Option<Method>,
     #[serde(skip_serializing_if = "Option::is_none")]

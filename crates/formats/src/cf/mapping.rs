@@ -54,7 +54,10 @@ impl Mappings {
             let is_parameter = |name: &str| PARAMETERS.iter().any(|it| name.starts_with(it));
             let parameters = attrs.iter().filter(|(name, _)| is_parameter(name));
             let parameters = parameters.map(|(name, value)| (name.clone(), words(value))).collect();
-            let hash = |name: &str| Some(Digest::of_value(&words(attrs.get(name)?)).to_string());
+            let parameters = completed(parameters);
+            let hash = |name: &str| {
+                Some(Digest::of_value(&words(attrs.get(name)?).replace("epsg:", "")).to_string())
+            };
             let definitions = DEFINITIONS.iter().filter_map(|&it| Some((it.into(), hash(it)?)));
             let mapping = Mapping { parameters, definitions: definitions.collect() };
             (!kind.is_empty() || !mapping.definitions.is_empty()).then_some((kind, mapping))
@@ -91,10 +94,27 @@ impl Mapping {
             is_compared = true;
         }
         for (name, own, due) in shared(&self.definitions, &due.definitions) {
-            ensure!(is_compared || own == due, Invalid, "grid mapping has another {name}");
+            ensure!(
+                own == due || is_compared && name != "epsg_code",
+                Invalid,
+                "grid mapping has another {name}"
+            );
         }
         Ok(())
     }
+}
+
+/// Parameters with those that they imply. Only one that places the projection implies any.
+fn completed(mut parameters: BTreeMap<String, String>) -> BTreeMap<String, String> {
+    if let Some(longitude) = parameters.remove("straight_vertical_longitude_from_pole") {
+        parameters.insert("longitude_of_projection_origin".into(), longitude);
+    }
+    if parameters.keys().any(|it| it.ends_with("_origin") || it.ends_with("central_meridian")) {
+        for name in ["false_easting", "false_northing"] {
+            parameters.entry(name.into()).or_insert("0".into());
+        }
+    }
+    parameters
 }
 
 fn shared<'a>(
@@ -113,12 +133,12 @@ pub fn words(value: &Value) -> String {
     }
 }
 
-/// Whether two values of a parameter are the same, though one may be a float32 or a full turn further.
+/// Whether two values of a parameter are the same, though one may have only six digits, or lie a full turn further.
 fn agree(name: &str, own: &str, due: &str) -> bool {
     let is_same = |(own, due): (&str, &str)| match (own.parse::<f64>(), due.parse::<f64>()) {
         (Ok(a), Ok(b)) if own != due => {
             let turns = if name.contains("longitude") { ((a - b) / 360.0).round() } else { 0.0 };
-            (a - b - 360.0 * turns).abs() <= f64::from(f32::EPSILON) * a.abs().max(b.abs())
+            (a - b - 360.0 * turns).abs() <= 1e-6 * a.abs().max(b.abs())
         }
         _ => own == due,
     };
@@ -136,6 +156,23 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn one_shared_parameter_hides_no_other_difference() {
+        let agree = |a: Value, b: Value| {
+            let [own, due] = [a, b].map(|mut it| {
+                it["grid_mapping_name"] = "polar_stereographic".into();
+                it["latitude_of_projection_origin"] = 90.into();
+                Mappings::of(it.as_object())
+            });
+            own.check(&due).is_ok()
+        };
+        assert!(agree(json!({"epsg_code": "EPSG:3413"}), json!({"epsg_code": 3413})));
+        assert!(!agree(json!({"epsg_code": 3413}), json!({"epsg_code": 3995})));
+        assert!(!agree(json!({}), json!({"false_northing": 2e6})));
+        let turned = json!({"straight_vertical_longitude_from_pole": -45});
+        assert!(!agree(turned, json!({"longitude_of_projection_origin": 0})));
+    }
 
     #[test]
     fn spellings_of_one_mapping_agree_and_no_others_do() {

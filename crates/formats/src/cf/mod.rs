@@ -45,7 +45,7 @@ pub use ticks::Ticks;
 pub use time::{SECOND, TimeUnits, duration};
 pub use timeline::{NOT_A_TIME, Timeline, counts, with_missing_times};
 pub use units::same_unit;
-pub use written::Date;
+pub use written::{Date, write_instant};
 
 use halocline_core::Attrs;
 

@@ -117,6 +117,10 @@ impl Scale {
                 labels.attrs.entry(name).or_insert_with(|| value.clone());
             }
         }
+        let steps = [own, &labels].map(|it| time_units(it).ok().filter(|_| !is_time(&it.attrs)));
+        if matches!(steps, [Some(a), Some(b)] if a.step == b.step) {
+            labels.attrs.insert("units".into(), own.attrs["units"].clone());
+        }
         if !(counts_time(own) && counts_time(&labels)) {
             let is_time = self.step().is_some() || Self::of(&labels.attrs).step().is_some();
             ensure!(!is_time, Invalid, "values cannot be compared, as only one has times");

@@ -97,8 +97,18 @@ fn length(unit: &str) -> Option<i128> {
     })
 }
 
-/// Reads `36h`, `1.5 days` and the like, as nanoseconds.
+/// Reads `36h`, `1.5 days`, pandas' `1 days 12:00:00` and the like, as nanoseconds.
 pub fn duration(text: &str) -> Option<i128> {
+    let (days, clock) = text.rsplit_once(' ').unwrap_or(("0d", text));
+    if let [hours, minutes, seconds] = Vec::from_iter(clock.split(':'))[..] {
+        let parts =
+            [days.into(), format!("{hours}h"), format!("{minutes}min"), format!("{seconds}s")];
+        return parts.iter().try_fold(0, |sum: i128, part| sum.checked_add(in_one_unit(part)?));
+    }
+    in_one_unit(text)
+}
+
+fn in_one_unit(text: &str) -> Option<i128> {
     let (count, unit) = text.split_at(text.find(char::is_alphabetic)?);
     let (count, unit) = (count.trim(), length(unit)?);
     let exact = count.parse::<i64>().map(|count| i128::from(count) * unit);

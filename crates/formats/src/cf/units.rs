@@ -108,10 +108,9 @@ impl Unit {
     fn equals(&self, other: &Self) -> bool {
         // A ratio of masses is not one of moles, though a bare number may be either.
         let is_ratio_of = |a: &Self, b: &Self| a.powers.keys().all(|it| b.powers.contains_key(it));
-        let is_ratio = self.dimension().next().is_none();
         self.dimension().eq(other.dimension())
             && (self.scale / other.scale - 1.0).abs() < 1e-9
-            && (!is_ratio || is_ratio_of(self, other) || is_ratio_of(other, self))
+            && (is_ratio_of(self, other) || is_ratio_of(other, self))
     }
 
     fn dimension(&self) -> impl Iterator<Item = (&String, &i32)> {
@@ -132,8 +131,8 @@ fn parse(text: &str) -> Option<Unit> {
             (r"(?i)[ _]per[ _]", "/"),
             (r"\*\*", "^"),
             (r"\b(W|J|N|kg)(m\^?-)", "$1 $2"),
-            // Beside a small letter, a capital S is no second.
-            (r"\b([dmuµμ]?)S([ ./*]+c?m\b)", "${1}siemens$2"),
+            // Over a length, a capital S is no second.
+            (r"\b([dmuµμ]?)S([ ./*]+(?i:c?m|met(?:er|re)s?)\b)", "${1}siemens$2"),
         ]
         .map(|(pattern, word)| (Regex::new(pattern).expect("the pattern is valid"), word))
     });
@@ -208,10 +207,13 @@ fn word_unit(word: &str) -> Unit {
         _ => lower.clone(),
     };
     let found = known(word).or_else(|| with_prefix(word));
+    // In a word such as `MgC`, the case has been chosen.
+    let is_cased =
+        word.chars().skip(1).any(char::is_uppercase) && word.contains(char::is_lowercase);
     found
         .or_else(|| known(&recased))
         .or_else(|| with_prefix(&recased))
-        .unwrap_or_else(|| Unit::base(&lower))
+        .unwrap_or_else(|| Unit::base(if is_cased { word } else { &lower }))
 }
 
 fn known(word: &str) -> Option<Unit> {
@@ -261,10 +263,14 @@ mod tests {
         &["mm/day", "mm d-1"],
         &["mm/hr", "mm h-1"],
         &["W m-2", "W/m^2", "watt meter-2", "w/m2", "J m-2 s-1", "Wm-2"],
-        &["S m-1", "S/m", "mhos/m", "10 mS/cm"],
+        &["S m-1", "S/m", "mhos/m", "S meter-1", "S/M", "10 mS/cm"],
         &["s m-1", "s/m"],
         &["mM", "mol m-3"],
         &["nm"],
+        &["MgC"],
+        &["mgC"],
+        &["kg kg-1 s-1"],
+        &["mol mol-1 s-1"],
         &["NM", "nmi"],
         &["J m-2"],
         &["1", "1.0", "dimensionless", "(0 - 1)", "fraction"],

@@ -180,3 +180,10 @@ pub fn write_date(instant: i128, calendar: Calendar) -> Option<String> {
     let sign = if year < 0 { "-" } else { "" };
     Some(format!("{sign}{:04}-{month:02}-{day:02}{clock}", year.abs()))
 }
+
+/// An instant with all its digits, so that it is not read as a period.
+pub fn write_instant(instant: i128, calendar: Calendar) -> Option<String> {
+    let (time, fraction) = (instant.rem_euclid(DAY) / SECOND, instant.rem_euclid(SECOND));
+    let date = write_date(instant - instant.rem_euclid(DAY), calendar)?;
+    Some(format!("{date}T{:02}:{:02}:{:02}.{fraction:09}", time / 3600, time / 60 % 60, time % 60))
+}

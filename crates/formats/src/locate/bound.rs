@@ -45,6 +45,14 @@ impl Number {
         self.whole as f64 + self.fraction
     }
 
+    /// It as a label, which is text if a float would round it.
+    pub fn label(&self) -> Label {
+        match self.float() {
+            float if self.fraction != 0.0 || float as i128 == self.whole => Label::Number(float),
+            _ => Label::Text(self.whole.to_string()),
+        }
+    }
+
     /// The time that it counts, unless it is missing.
     pub fn instant(&self, units: TimeUnits) -> Option<i128> {
         self.fraction.is_finite().then(|| units.instant(self.whole, self.fraction))

@@ -2,17 +2,39 @@
 
 use halocline_core::{Coord, CoordValues, Label, Method, Result, ensure, error};
 
-use super::{End, Longitudes, Scale, direction, one_place, settle, text, unlabelled};
+use super::{End, Longitudes, Number, Scale, direction, one_place, settle, text};
+use crate::cf;
 
-/// The index of each label in the coordinate of `dim`.
+/// The index in a coordinate of each of the `wanted` labels.
 pub fn locate_all(
-    (dim, coord): (&str, Option<&Coord>),
-    labels: &[Label],
+    coord: &Coord,
+    wanted: &Coord,
     method: Option<Method>,
     tolerance: Option<&Label>,
 ) -> Result<Vec<usize>> {
-    find_all(coord.ok_or_else(|| unlabelled(dim))?, labels, method, tolerance)
-        .map_err(|cause| error!(Invalid, "cannot select on {dim:?}: {cause}"))
+    one_by_one(wanted)
+        .and_then(|labels| find_all(coord, &labels, method, tolerance))
+        .map_err(|cause| error!(Invalid, "cannot select on {:?}: {cause}", coord.name))
+}
+
+/// Labels, as each would be given by itself.
+fn one_by_one(labels: &Coord) -> Result<Vec<Label>> {
+    let (dtype, bytes) = match &labels.values {
+        CoordValues::Text(texts) => return Ok(texts.iter().cloned().map(Label::Text).collect()),
+        CoordValues::Numbers(dtype, bytes) => (*dtype, bytes),
+    };
+    let Some(step) = cf::Scale::of(&labels.attrs).step() else {
+        return Ok(Number::all(dtype, bytes).iter().map(Number::label).collect());
+    };
+    let timeline = cf::Timeline::read(labels).ok();
+    let units = timeline.as_ref().map_or(cf::TimeUnits { step, origin: 0 }, |it| it.units);
+    let write = |(whole, part): cf::Position| {
+        let instant = units.instant(whole, part);
+        let Some(timeline) = &timeline else { return Some(format!("{instant}ns")) };
+        cf::write_instant(instant, timeline.calendar)
+    };
+    let label = |count: Option<_>| Label::Text(count.and_then(write).unwrap_or("NaT".into()));
+    Ok(cf::counts(labels)?.into_iter().map(label).collect())
 }
 
 fn find_all(

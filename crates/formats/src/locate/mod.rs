@@ -31,7 +31,8 @@ pub fn locate(
 ) -> Result<Pick<u64, Range<u64>>> {
     let axis = schema.axis(dim)?;
     let coord = labels.coords.iter().find(|coord| coord.name == dim && coord.dims == [dim]);
-    let coord = coord.ok_or_else(|| unlabelled(dim))?;
+    let coord = coord
+        .ok_or_else(|| error!(Invalid, "dimension {dim:?} has no coordinate; select by index"))?;
     match find(coord, lookup) {
         Ok(Pick::One(index)) => Ok(Pick::One(index as u64)),
         Ok(Pick::Range(found)) => Ok(Pick::Range(found.start as u64..found.end as u64)),
@@ -44,10 +45,6 @@ pub fn locate(
             Err(error!(Invalid, "cannot select on {dim:?}{extent}: {cause}"))
         }
     }
-}
-
-fn unlabelled(dim: &str) -> Error {
-    error!(Invalid, "dimension {dim:?} has no coordinate; select by index")
 }
 
 fn find(coord: &Coord, Lookup { pick, method, tolerance }: Lookup) -> Result<Found> {

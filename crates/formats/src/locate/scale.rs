@@ -79,7 +79,7 @@ impl<'a> Scale<'a> {
         let (mut bound, typed) = (self.bound(label)?, text(label));
         let unit = typed.trim_start_matches(|it: char| it.is_ascii_digit() || "+- ".contains(it));
         if let (Err(_), Bound::Time { last, .. }) = (&self.timeline, &mut bound)
-            && unit.starts_with(char::is_alphabetic)
+            && unit.trim_end().chars().all(char::is_alphabetic)
         {
             *last += cf::duration(&format!("1{unit}")).map_or(0, |length| length - 1);
         }

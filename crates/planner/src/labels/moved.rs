@@ -5,7 +5,7 @@ use std::ops::Range;
 use halocline_core::{
     Coord, CoordValues, DType, Region, Result, drop_ranges, ensure, error, limits,
 };
-use halocline_formats::{Scale, Sense, as_written, measurable};
+use halocline_formats::{Scale, Sense, as_written, is_time, measurable};
 
 use super::{Described, View, numbers};
 use crate::{
@@ -89,7 +89,10 @@ impl Described {
             let is_plain =
                 matches!(view.coord.values, CoordValues::Numbers(it, _) if it != DType::Bool);
             let is_along = dims.iter().any(|dim| view.axis(dim).is_some());
-            is_plain && is_along && !has_dates(&view.coord) && !dims.contains(&&*view.coord.name)
+            is_plain
+                && is_along
+                && !is_time(&view.coord.attrs)
+                && !dims.contains(&&*view.coord.name)
         });
         labels
     }
@@ -101,13 +104,13 @@ impl Described {
             let ((mut coord, cells), other) = (view.opened(), other.read());
             let axis = view.axis(dim).expect("each was taken along it");
             let stride = cells.cells_over(axis + 1..cells.rank()) as usize;
-            let between =
-                numbers(&coord)?.zip(numbers(&other)?).enumerate().map(|(nth, (a, b))| {
-                    let ([x0, x1, x], a, b) =
-                        (places[nth / stride % places.len()], a.float(), b.float());
-                    let label = if x == x0 { a } else { (b - a) / (x1 - x0) * (x - x0) + a };
-                    if label.is_nan() { Weak::MISSING } else { Weak::Float(label) }
-                });
+            let (ends, label) = to_average(&Scale::join(&[coord.clone(), other])?)?;
+            let (lows, highs) = ends.split_at(ends.len() / 2);
+            let between = lows.iter().zip(highs).enumerate().map(|(nth, (&a, &b))| {
+                let [x0, x1, x] = places[nth / stride % places.len()];
+                let label = label(if x == x0 { a } else { (b - a) / (x1 - x0) * (x - x0) + a });
+                if label.is_nan() { Weak::MISSING } else { Weak::Float(label) }
+            });
             coord.values = written(float_type(&coord), between);
             *view = View::new(coord, cells);
         }
@@ -158,8 +161,7 @@ impl Described {
         for view in &mut self.coords {
             let Some(axis) = view.axis(dim) else { continue };
             let (mut coord, old) = view.opened();
-            let cells = Vec::from_iter(numbers(&measurable(&coord)?)?.map(Weak::float));
-            let label = as_written(&coord);
+            let (cells, label) = to_average(&coord)?;
             let (len, stride) = (old.len(axis), old.cells_over(axis + 1..old.rank()));
             let new = old.with(axis, 0..len.div_ceil(window));
             let mean = |mut point: Vec<u64>| {
@@ -241,4 +243,13 @@ pub fn exact_floats(coord: &Coord) -> Result<Vec<f64>> {
 
 fn has_dates(coord: &Coord) -> bool {
     Scale::of(&coord.attrs).sense() >= Sense::Date
+}
+
+/// A coordinate as numbers that can be averaged, and the way back to a label. Digits that are no
+/// dates are averaged as they stand, as in xarray.
+fn to_average(coord: &Coord) -> Result<(Vec<f64>, impl Fn(f64) -> f64 + use<>)> {
+    let (measured, write) = (measurable(coord).ok(), as_written(coord));
+    let cells = numbers(measured.as_ref().unwrap_or(coord))?.map(Weak::float).collect();
+    let is_measured = measured.is_some();
+    Ok((cells, move |mean| if is_measured { write(mean) } else { mean }))
 }

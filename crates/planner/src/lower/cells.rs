@@ -50,6 +50,14 @@ impl Lowering<'_> {
                 value.labels.keep_only(Sense::Duration);
             }
         }
+        if matches!(op.function, Function::Multiply | Function::Divide) {
+            // A multiple of a duration is one. Scaling nanoseconds is how they are converted.
+            let is_multiple =
+                argument.array().is_none() && !(with.reflected && op.function == Function::Divide);
+            if !is_multiple || value.labels.scale().step() == Some(1) {
+                value.labels.keep_only(Sense::Quantity);
+            }
+        }
         if compares(op.function) {
             value.labels.drop_units();
         }

@@ -54,9 +54,15 @@ pub fn kept_by(step: &Step) -> Sense {
         | Regrid(_)
         | Add(_)
         | Subtract(_) => Sense::Date,
-        Cumsum { .. } | Sum(_) | Diff { .. } | RollingStd(_) | Std(_) | Negative {} | Abs {} => {
-            Sense::Duration
-        }
+        Multiply(_)
+        | Divide(_)
+        | Cumsum { .. }
+        | Sum(_)
+        | Diff { .. }
+        | RollingStd(_)
+        | Std(_)
+        | Negative {}
+        | Abs {} => Sense::Duration,
         Rolling(it) => of_fold(it.fold),
         RollingExp(it) => of_fold(it.fold),
         Coarsen(it) => of_fold(it.fold),
@@ -74,8 +80,6 @@ pub fn kept_by(step: &Step) -> Sense {
         | Integrate(_)
         | CumulativeIntegrate(_)
         | Count(_)
-        | Multiply(_)
-        | Divide(_)
         | Power(_)
         | Hypot(_)
         | Equal(_)

@@ -68,10 +68,11 @@ impl Lowering<'_> {
                 indices.iter().map(|&x| select::index(dim, x, len)).collect::<Result<_>>()?;
             lists.push(List { from: dim, to: points.as_ref().unwrap_or(dim), indices });
         }
-        for (dim, labels) in labels {
-            ensure!(!indices.contains_key(dim), Invalid, "{dim:?} is given twice");
-            let coord = value.len(dim).map(|_| value.labels.index(dim))?;
-            let found = locate_all((dim, coord.as_ref()), labels, *method, tolerance.as_ref())?;
+        for wanted in labels {
+            let dim = &wanted.name;
+            ensure!(lists.iter().all(|it| it.from != dim), Invalid, "{dim:?} is given twice");
+            let (coord, wanted) = (index_of(&value, dim)?, inline::coord(wanted)?);
+            let found = locate_all(&coord, &wanted, *method, tolerance.as_ref())?;
             let indices = found.into_iter().map(|index| index as u64).collect();
             lists.push(List { from: dim, to: points.as_ref().unwrap_or(dim), indices });
         }
