@@ -233,3 +233,13 @@ def test_repair_shares_older_versions_files_beside_an_overwrite(tmp_path: Path) 
         wait(lambda: len(older.intersection(servers.shards(f"{node}a"))) > 8)
         servers.healthy()
         assert before / 1.5 < stored_bytes(folder) < before * 1.5
+
+
+@pytest.mark.parametrize("damaged", ["format.json", "shards/7.0.0", "totals"])
+def test_one_damaged_name_on_one_disk_does_not_stop_a_node(servers: Servers, damaged: str) -> None:
+    add_user(servers, "ab", "ana")
+    shutil.rmtree(servers.root / "0a" / damaged, ignore_errors=True)
+    (servers.root / "0a" / damaged).write_bytes(b"\0")
+    servers.start(0, "ab")
+    servers.healthy()
+    assert "ana" in servers.run("token", "ls")

@@ -236,3 +236,15 @@ async fn an_error_names_its_path_and_keeps_its_kind() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_full_disk_is_joined_by_another() {
+    let machine = Machine::new(&Net::new(0), "a:1").with_drives(2, Arbiter::NONE);
+    let old = machine.drive().mount();
+    old.create_dir("catalog").unwrap();
+    put(&*old, "catalog/probe", &[0; DIRECT_ALIGN]);
+    let capacity = Some(DIRECT_ALIGN as u64);
+    machine.drive().set_faults(DiskFaults { capacity, ..DiskFaults::default() });
+    let faults = machine.boot().disk.states().into_iter().map(|it| it.fault);
+    assert_eq!(Vec::from_iter(faults), [None, None]);
+}

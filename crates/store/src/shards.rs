@@ -73,11 +73,21 @@ impl Store {
         store.create_root()?;
         store.choose_homes(&Account::new(Share::outside_jobs(0)));
         for shard in store.shards()? {
-            for name in store.platform.disk.list(&folder(shard))? {
+            let names = match store.platform.disk.list(&folder(shard)) {
+                Err(cause) if is_shortage(&cause) => return Err(cause.into()),
+                Err(cause) => {
+                    tracing::warn!("a shard will be repaired: {cause}");
+                    store.raise_alarm(shard);
+                    continue;
+                }
+                Ok(names) => names,
+            };
+            for name in names {
                 if let Some(entry) = v1::parse_file_name(&name) {
                     store.remember(shard, entry);
                 } else if name.starts_with(DRAFT_PREFIX) {
-                    store.platform.disk.remove_file(&format!("{}/{name}", folder(shard)))?;
+                    // One that stays goes with its shard.
+                    drop(store.platform.disk.remove_file(&format!("{}/{name}", folder(shard))));
                 }
             }
         }

@@ -45,7 +45,8 @@ impl Totals {
     pub fn open(disk: Arc<dyn Disk>) -> Result<Self> {
         disk.create_dir(ROOT)?;
         let mut index = Index::default();
-        for job in disk.list(ROOT)?.iter().filter_map(|name| name.parse().ok().map(JobId)) {
+        let names = disk.list(ROOT).unwrap_or_default();
+        for job in names.iter().filter_map(|name| name.parse().ok().map(JobId)) {
             index.ends.insert(job, 0);
             // What was indexed before a torn record is still good.
             drop(index.load(&*disk, job));

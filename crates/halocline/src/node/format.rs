@@ -185,10 +185,11 @@ fn check_empty(dir: &Path) -> Result<()> {
 /// Fails unless this release can read the formats that the marks name.
 fn check_marks(dir: &Path, marks: &[u8]) -> Result<Marks> {
     let Ok(Marks { release, formats }) = serde_json::from_slice(marks) else {
-        bail!(
+        // As an I/O error, it costs a node that has other disks only this one.
+        bail!(io::Error::other(format!(
             "{} is damaged, or in an unknown format; copy it from a node of the same release",
             dir.join(FILE).display()
-        );
+        )));
     };
     for (part, found) in &formats {
         let known = FORMATS.iter().find(|(name, _)| name == part).map(|&(_, number)| number);

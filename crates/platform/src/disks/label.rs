@@ -7,7 +7,7 @@ use std::{io, path::Path};
 use halocline_core::{Digest, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::{CATALOG_FOLDER, Given, if_found, put_file, read_file};
+use super::{CATALOG_FOLDER, Given, if_found, is_full, put_file, read_file};
 use crate::{Disk, Host};
 
 const FILE: &str = "disks";
@@ -70,7 +70,15 @@ pub(super) fn look_for(disk: &dyn Disk) -> io::Result<()> {
 }
 
 fn write(disk: &dyn Disk, label: &Label) -> io::Result<()> {
-    put_file(disk, DRAFT, FILE, encode(label)?.as_bytes())?;
+    let put = || put_file(disk, DRAFT, FILE, encode(label)?.as_bytes());
+    match put() {
+        // A full disk is the usual reason to add another, and the catalog can do without its probe.
+        Err(cause) if is_full(&cause) && look_for(disk).is_err() => {
+            if_found(disk.remove_file(&format!("{CATALOG_FOLDER}/probe")))?;
+            put()?
+        }
+        written => written?,
+    }
     disk.sync_dir("")
 }
 
