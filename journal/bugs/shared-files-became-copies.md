@@ -7,6 +7,6 @@ Repair made its wish only at the first link, when another brick's draft had alre
 
 **Fix.** A wish holds unless another disk can spare room for the whole shard. Repair wishes before its first brick, also for an earlier version that is still on its way. Copies leave the same room as drafts.
 
-**Tests.** `a_version_shares_its_files_while_every_disk_is_short_of_space` in `store`, and `repair_keeps_versions_together_even_if_their_first_bricks_differ` in the simulator.
+**Tests.** `a_version_shares_its_files_while_every_disk_is_short_of_space` in `store`, and `test_repair_shares_versions_files_on_several_disks`.
 
 **Cost.** A shard whose wished disk is short of space lists its forerunner once. It was not timed.

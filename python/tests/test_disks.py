@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+import halocline
 from secure import tls_connection
 from servers import Servers
 from support import wait
@@ -205,34 +206,57 @@ def test_a_disk_that_was_taken_out_cannot_start_as_its_nodes_twin(servers: Serve
     assert addresses == set(servers.addresses[:5])
 
 
-def test_repair_shares_older_versions_files_beside_an_overwrite(tmp_path: Path) -> None:
-    def stored_bytes(folder: Path) -> int:
-        return sum({it.st_ino: it.st_size for it in map(Path.stat, folder.glob("*/*"))}.values())
+@pytest.fixture
+def five(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Servers]:
+    """Nodes whose bricks are large enough to share tiles."""
+    with Servers(tmp_path, 5, brick_bytes=64 << 20) as servers:
+        monkeypatch.setenv("HALOCLINE_TOKEN", servers.token)
+        yield servers
 
-    cells = np.random.default_rng(0).random((2, 208, 64, 32))
-    with Servers(tmp_path, 5, brick_bytes=64 << 20) as servers, pytest.MonkeyPatch.context() as env:
-        env.setenv("HALOCLINE_TOKEN", servers.token)
-        for node in range(5):
-            servers.start(node, "a")
-        client, dims = servers.healthy(), ("time", "y", "x")
-        client.put("sst", cells[0, :200], dims=dims, chunks=(4, 64, 32))
-        for day in range(200, 208):
-            client.put("sst", cells[0, day : day + 1], dims=dims, append_dim="time")
-        older = set(servers.shards("?a"))
-        client.put("sst", cells[1], dims=dims, chunks=(4, 64, 32), overwrite=True)
-        wait(lambda: client.status()["settled"])
-        wait(lambda: set(Counter(servers.shards("?a")).values()) == {3})
-        held = [set(servers.shards(f"{node}a")) for node in range(5)]
-        node = next(at for at, it in enumerate(held) if len(it & older) > 8 and it - older)
-        servers.stop(node)
-        folder = tmp_path / f"{node}a/shards"
-        before = stored_bytes(folder)
-        for name in older:
-            shutil.rmtree(folder / name, ignore_errors=True)
-        servers.start(node, "a")
-        wait(lambda: len(older.intersection(servers.shards(f"{node}a"))) > 8)
-        servers.healthy()
-        assert before / 1.5 < stored_bytes(folder) < before * 1.5
+
+def put_days(servers: Servers, letters: str) -> halocline.Client:
+    """Starts the nodes, and stores nine versions of one brick."""
+    for node in range(5):
+        servers.start(node, letters)
+    client, cells = servers.healthy(), np.random.default_rng(0).random((208, 64, 32))
+    client.put("sst", cells[:200], dims=("time", "y", "x"), chunks=(4, 64, 32))
+    for day in range(200, 208):
+        client.put("sst", cells[day : day + 1], dims=("time", "y", "x"), append_dim="time")
+    return client
+
+
+def check_repair_keeps_size(servers: Servers, letters: str, lost: set[str]) -> None:
+    """Takes some shards from the node that has most, and sees them come back no larger."""
+    client = servers.healthy()
+    wait(lambda: client.status()["settled"])
+    wait(lambda: set(Counter(servers.shards("??")).values()) == {3})
+    node = max(range(5), key=lambda it: len(servers.shards(f"{it}?")))
+
+    def stored_bytes() -> int:
+        files = map(Path.stat, servers.root.glob(f"{node}?/shards/*/*"))
+        return sum({it.st_ino: it.st_size for it in files}.values())
+
+    servers.stop(node)
+    before, held = stored_bytes(), set(servers.shards(f"{node}?"))
+    for folder in servers.root.glob(f"{node}?/shards/*"):
+        if folder.name in lost:
+            shutil.rmtree(folder)
+    servers.start(node, letters)
+    wait(lambda: held <= set(servers.shards(f"{node}?")))
+    servers.healthy()
+    assert before / 1.5 < stored_bytes() < before * 1.5
+
+
+def test_repair_shares_versions_files_on_several_disks(five: Servers) -> None:
+    put_days(five, "abcd")
+    check_repair_keeps_size(five, "abcd", set(five.shards("??")))
+
+
+def test_repair_shares_older_versions_files_beside_an_overwrite(five: Servers) -> None:
+    client, cells = put_days(five, "a"), np.random.default_rng(1).random((208, 64, 32))
+    older = set(five.shards("??"))
+    client.put("sst", cells, dims=("time", "y", "x"), chunks=(4, 64, 32), overwrite=True)
+    check_repair_keeps_size(five, "a", older)
 
 
 @pytest.mark.parametrize("damaged", ["format.json", "shards/7.0.0", "totals"])

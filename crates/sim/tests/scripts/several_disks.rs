@@ -164,24 +164,6 @@ fn disks_that_were_used_apart_do_not_roll_the_catalog_back() {
 }
 
 #[test]
-fn repair_keeps_versions_together_even_if_their_first_bricks_differ() {
-    let cluster = cluster();
-    play(&cluster, async |client, source| {
-        let edit = client.edit(&source, [0..24, 0..8].into_iter().collect()).await.unwrap();
-        let (edited, _) = committed(client, edit).await;
-        cluster.machines[4].power_cut();
-        cluster.machines[4].drives().iter().for_each(Drive::erase);
-        cluster.boot(4);
-        status(client).await;
-        for drive in cluster.machines[4].drives() {
-            let index = |folder: String| folder.rsplit_once('.').unwrap().1.to_owned();
-            let indices = |of| Vec::from_iter(shards(drive, of).into_iter().map(index));
-            assert_eq!(indices(&source), indices(&edited));
-        }
-    });
-}
-
-#[test]
 fn a_disk_that_misses_a_recovery_keeps_the_last_copy_that_had_moved_to_it() {
     let cluster = Cluster::new(Setup { disks: 2, nodes: 12, ..Setup::new(0) });
     play(&cluster, async |client, source| {
