@@ -204,3 +204,22 @@ fn a_disk_that_misses_a_recovery_keeps_the_last_copy_that_had_moved_to_it() {
         client.read(&source, &source.schema.region).await;
     });
 }
+
+/// An open bug: the full disk's copy of the catalog is old, and cannot catch up from the failed one.
+#[test]
+#[should_panic(expected = "it has not gone on")]
+fn a_node_goes_on_without_a_disk_that_fails_while_its_other_is_full() {
+    let cluster = Cluster::new(Setup { disks: 2, nodes: 5, ..Setup::new(0) });
+    play(&cluster, async |client, _| {
+        let [failing, full] = cluster.machines[4].drives() else { unreachable!() };
+        full.set_faults(DiskFaults { capacity: Some(0), ..DiskFaults::default() });
+        committed(client, client.generate("c", 1).await).await;
+        cluster.sleep(30 * SECOND).await;
+        failing.set_broken(true);
+        full.set_faults(DiskFaults::default());
+        cluster.sleep(30 * SECOND).await;
+        let vitals = cluster.ask(4, async |engine| engine.vitals().await).await.unwrap();
+        assert!(vitals.disks.iter().any(|disk| disk.fault.is_some()), "it has not gone on");
+        failing.set_broken(false);
+    });
+}
