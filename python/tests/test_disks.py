@@ -229,6 +229,8 @@ def check_repair_keeps_size(servers: Servers, letters: str, lost: set[str]) -> N
     """Takes some shards from the node that has most, and sees them come back no larger."""
     client = servers.healthy()
     wait(lambda: client.status()["settled"])
+    # An append's first stage is deleted soon after its commit.
+    wait(lambda: not any(f"{job}.0.0" in servers.shards("??") for job in range(2, 10)))
     wait(lambda: set(Counter(servers.shards("??")).values()) == {3})
     node = max(range(5), key=lambda it: len(servers.shards(f"{it}?")))
 
