@@ -248,3 +248,19 @@ async fn a_full_disk_is_joined_by_another() {
     let faults = machine.boot().disk.states().into_iter().map(|it| it.fault);
     assert_eq!(Vec::from_iter(faults), [None, None]);
 }
+
+/// An open bug: a spool or a file of totals then stays until its node restarts.
+#[tokio::test]
+#[should_panic(expected = "it has stayed")]
+async fn a_file_goes_although_its_disk_failed_for_a_moment_as_it_was_removed() {
+    let machine = Machine::new(&Net::new(0), "a:1").with_drives(2, Arbiter::NONE);
+    let disk = machine.boot().disk;
+    disk.create_dir("spool").unwrap();
+    put(&*disk, "spool/lot", b"cells");
+    machine.drives().iter().for_each(|drive| drive.set_broken(true));
+    disk.remove_file("spool/lot").unwrap_err();
+    machine.drives().iter().for_each(|drive| drive.set_broken(false));
+    // Each pass of the garbage collector begins so.
+    disk.list("shards").unwrap();
+    assert!(disk.list("spool").unwrap().is_empty(), "it has stayed");
+}
