@@ -10,6 +10,7 @@
 mod blocks;
 mod canvas;
 mod counters;
+pub mod dataset;
 mod dtype;
 mod error;
 mod formula;
