@@ -5,7 +5,8 @@
 
 use std::{
     fs::File,
-    io::{self, Read, Write},
+    io::{self, Write},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -101,9 +102,9 @@ impl Files for Folder {
 
 impl Place for Folder {
     fn read_made(&self, path: &Path, most_bytes: u64) -> io::Result<Option<Bytes>> {
-        let Some(mut file) = self.file(path)? else { return Ok(None) };
+        let Some(file) = self.file(path)? else { return Ok(None) };
         let mut bytes = vec![0; file.metadata()?.len().min(most_bytes) as usize];
-        file.read_exact(&mut bytes).map(|()| Some(bytes.into()))
+        file.read_exact_at(&mut bytes, 0).map(|()| Some(bytes.into()))
     }
 
     fn create(&self, path: &Path, bytes: Bytes) -> io::Result<bool> {
