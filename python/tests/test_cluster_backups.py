@@ -169,6 +169,30 @@ def test_no_record_grows_with_the_plans_of_all_a_names_versions(tmp_path: Path) 
         assert largest[2] < 1.1 * largest[0]
 
 
+def test_a_version_that_an_undo_made_takes_no_room_when_it_is_restored(tmp_path: Path) -> None:
+    url = f"file://{tmp_path}/vault"
+    with site_at(tmp_path, "old", nodes=1) as old, site_at(tmp_path, "new", nodes=1) as new:
+        old.client.put("sst", sea(100))
+        old.client.put("sst", sea(1), overwrite=True)
+        old.client.restore("sst")
+        old.cluster.run("backup", url)
+        new.cluster.run("restore-backup", url)
+        assert record(new, "sst") == record(old, "sst")
+        assert ask(new, "df")["bytes"] <= 1.1 * ask(old, "df")["bytes"]
+
+
+def test_only_a_dataset_takes_its_variables_too(tmp_path: Path) -> None:
+    url, data = f"file://{tmp_path}/vault", sea(5)
+    with site_at(tmp_path, "old", nodes=1) as old, site_at(tmp_path, "new", nodes=1) as new:
+        old.client.put("sea", data.to_dataset(name="temp"))
+        old.client.put("sea.other", data)
+        old.cluster.run("backup", url)
+        assert ask(new, "restore-backup", url, "--only", "sea", "--check")["names"] == 2
+        new.cluster.run("restore-backup", url, "--only", "sea")
+        assert [array.name for array in new.client.list()] == ["sea", "sea.temp"]
+        assert_same(new.client["sea.temp"].read(), data.values)
+
+
 def flip(path: Path) -> None:
     data = bytearray(path.read_bytes())
     data[len(data) // 2] ^= 0x40

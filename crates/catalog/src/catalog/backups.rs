@@ -7,7 +7,7 @@ use tokio::time::sleep;
 
 use super::Catalog;
 use crate::{
-    Pinned, Restore, RestoreRoom, Revived, SpaceRules, Ticket,
+    Pinned, Restore, RestoreRoom, Revived, SpaceRules, Ticket, Undo,
     state::pins::{BackupChange, fenced, lapsed},
     timeouts,
     wire::read,
@@ -77,6 +77,11 @@ impl Catalog {
     /// and its quotas for the users who have none.
     pub async fn finish_restore(&self, ticket: Ticket, ending: Result<SpaceRules>) -> Result<()> {
         self.write(BackupChange::EndRestore(ticket, ending)).await
+    }
+
+    /// Brings a version back on the cells of an earlier one. It is `Gone` if that one is.
+    pub async fn revive_undo(&self, undo: Undo) -> Result<()> {
+        self.write(BackupChange::ReviveUndo(undo.into())).await
     }
 
     /// The room for what is left to restore of a backup.

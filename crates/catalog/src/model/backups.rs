@@ -90,6 +90,19 @@ pub struct Revival {
     pub part: Option<RestorePart>,
 }
 
+/// A version in a backup that an undo made, and that so has the cells of an earlier one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Undo {
+    /// Their name.
+    pub name: String,
+    /// The backup's number for the earlier version.
+    pub number: u64,
+    /// The date of the earlier version.
+    pub created_ms: u64,
+    /// The later version.
+    pub revival: Revival,
+}
+
 /// A job's part in a restore.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RestorePart {

@@ -136,9 +136,17 @@ impl State {
             restored_from: Some(number),
             ..self.record(old).clone()
         };
-        let restored = Some(Arc::new(version.clone()));
-        let charge = self.with_rims(version.charge(), &version.layout, old.is_computed);
-        let entry = Entry { restored, charge, superseded_ms: None, ..*old };
+        let entry = self.entry_on_old_cells(&version, old.is_computed);
+        let expires_ms = self.deadline(user, name, ttl, entry.is_computed);
+        self.publish(&version, entry, expires_ms);
+        Ok(version)
+    }
+
+    /// The entry of a new version that has the cells of a readable one.
+    pub(super) fn entry_on_old_cells(&mut self, version: &Version, is_computed: bool) -> Entry {
+        let (Version { name, cells, .. }, restored) = (version, Some(Arc::new(version.clone())));
+        let charge = self.with_rims(version.charge(), &version.layout, is_computed);
+        let entry = Entry { cells: *cells, restored, charge, is_computed, superseded_ms: None };
 
         // These cells are already charged to the last version that has them, and to the later
         // versions that share their bricks. That charge moves to the new version.
@@ -147,9 +155,7 @@ impl State {
             let later = Vec::from_iter(name.readable.range(last..).map(|(&number, _)| number));
             later.into_iter().fold(charge, |left, number| name.discharge(number, left));
         });
-        let expires_ms = self.deadline(user, name, ttl, entry.is_computed);
-        self.publish(&version, entry, expires_ms);
-        Ok(version)
+        entry
     }
 
     fn prune(&mut self, user: &User, pruning: &Pruning) -> Result<Pruned> {

@@ -54,7 +54,9 @@ impl State {
             Change::Access(AccessChange::Share(_)) => Burden::Reading,
             Change::PickRevoked(pick) if pick.picked != Revocation::default() => Burden::Needed,
             Change::Access(_) | Change::PickRevoked(_) => Burden::Urgent,
-            Change::Backup(BackupChange::Pin(_) | BackupChange::TakeRestore(..)) => Burden::Urgent,
+            Change::Backup(
+                BackupChange::Pin(_) | BackupChange::TakeRestore(..) | BackupChange::ReviveUndo(_),
+            ) => Burden::Urgent,
             Change::Register(_)
             | Change::Backup(_)
             | Change::Retire(_)

@@ -6,7 +6,7 @@ use halocline_core::{Digest, Error, Result, StageId, ensure, error, is_unnamed};
 use serde::{Deserialize, Serialize};
 
 use super::{State, Write, names::Entry};
-use crate::{Listing, Pinned, PinnedVersion, SpaceRules, Tenure, Ticket, timeouts};
+use crate::{Listing, Pinned, PinnedVersion, SpaceRules, Tenure, Ticket, Undo, timeouts};
 
 /// Each pin lists every version, so there may be only a few.
 const MOST_PINS: usize = 16;
@@ -40,6 +40,7 @@ pub(crate) enum BackupChange {
     RenewRestore(Ticket),
     /// After a success it takes the backup's rules, except where this cluster has its own.
     EndRestore(Ticket, Result<SpaceRules>),
+    ReviveUndo(Box<Undo>),
 }
 
 impl Write for BackupChange {
@@ -57,6 +58,7 @@ impl Write for BackupChange {
             Self::TakeRestore(ticket, backup) => state.take_restore(ticket, backup)?,
             Self::RenewRestore(ticket) => state.renew_restore(ticket)?,
             Self::EndRestore(ticket, ending) => state.finish_restore(ticket, ending, wall_ms)?,
+            Self::ReviveUndo(undo) => state.revive_undo(*undo)?,
         }
         Ok(())
     }

@@ -1,11 +1,12 @@
 //! The rules for versions that come back from a backup. A name's come back one by one, oldest first.
 
-use halocline_core::{Digest, JobId, Result};
+use halocline_core::{Digest, JobId, Result, error};
 use serde::{Deserialize, Serialize};
 
 use super::{State, names::Entry};
 use crate::{
-    Policy, RestorePart, Revival, Revived, SpaceRules, Submission, Version, name_is_taken, timeouts,
+    Policy, RestorePart, Revival, Revived, SpaceRules, Submission, Undo, Version, name_is_taken,
+    timeouts,
 };
 
 /// The last version of a name that came from a backup.
@@ -108,6 +109,29 @@ impl State {
         if !tenure.is_current {
             self.withdraw(&version.name);
         }
+    }
+
+    /// Brings a version back on the cells of an earlier one. It is `Gone` if that one is.
+    pub(super) fn revive_undo(&mut self, undo: Undo) -> Result<()> {
+        let Undo { name, number, created_ms, revival } = undo;
+        let part = revival.part.ok_or_else(|| error!(Internal, "an undo is part of no restore"))?;
+        self.check_ticket(part.ticket)?;
+        let found = self.revived(&name, revival.backup);
+        if found.has_back(revival.number, part.ticket.restore) {
+            return Ok(());
+        } else if found.is_taken {
+            return Err(name_is_taken(&name, &found));
+        }
+        let is_earlier = |it: &&Version| {
+            it.created_ms == created_ms && (it.number == number || it.restored_from == Some(number))
+        };
+        let earlier = self.versions(&name, 0).find(is_earlier).cloned();
+        let earlier = earlier.ok_or_else(|| error!(Gone, "{name}@{number} has been pruned"))?;
+        let version =
+            self.as_revived(Version { number: self.next_number(&name), ..earlier }, &revival);
+        let entry = self.entry_on_old_cells(&version, revival.tenure.is_computed);
+        self.revive(&version, entry, &revival);
+        Ok(())
     }
 
     /// Lets a name that a user has purged be restored again from its first version. If all of it had

@@ -121,7 +121,8 @@ impl Place {
         Ok(names)
     }
 
-    async fn versions(&self, format: u32, list: Digest) -> Result<Vec<SavedVersion>> {
+    /// The versions in a name's record.
+    pub async fn versions(&self, format: u32, list: Digest) -> Result<Vec<SavedVersion>> {
         if format == 1 {
             return self.vault.parse(list, &self.get_bytes(list, LIST_BYTES).await?);
         }

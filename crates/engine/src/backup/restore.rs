@@ -4,13 +4,14 @@
 //! catalog knows how far each name has come, so a restore that is run again does only the rest. It
 //! also knows each restore's backup, and fences off every node but the last to take it up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use halocline_catalog::{
-    JobState, Restore, RestorePart, Revived, SpaceRules, Ticket, floor_after_restore, name_is_taken,
+    JobState, Restore, RestorePart, Revived, SpaceRules, Ticket, Undo, floor_after_restore,
+    name_is_taken,
 };
-use halocline_core::{Digest, Error, ErrorKind, JobId, Result, ensure, error};
+use halocline_core::{Digest, Error, ErrorKind, JobId, Labels, Result, dataset, ensure, error};
 use halocline_protocol::model::RestoreBackup;
 
 use super::{
@@ -21,7 +22,7 @@ use super::{
 use crate::{
     local::user_number,
     timeouts,
-    vault::{RECORD_BYTES, SavedVersion},
+    vault::{RECORD_BYTES, Root, SavedVersion},
 };
 
 /// One restore, on the node that runs it.
@@ -112,9 +113,28 @@ impl Restoring<'_> {
             let is_there = root.names.contains_key(name);
             ensure!(is_there, NotFound, "backup {} has no array named {name:?}", root.id);
         }
-        root.names.retain(|name, _| only.is_empty() || only.contains(name));
+        let mut wanted = BTreeSet::from_iter(only.iter().cloned());
+        for name in only {
+            wanted.extend(self.variables_of(name, &root).await?);
+        }
+        root.names.retain(|name, _| only.is_empty() || wanted.contains(name));
         let names = self.place.survey(&root, self.tally).await?;
         Ok(Chosen { backup, rules: root.rules, names })
+    }
+
+    /// The names of the arrays that a name has listed, if it is the record of a dataset.
+    async fn variables_of(&self, name: &str, root: &Root) -> Result<Vec<String>> {
+        let newest = self.place.versions(root.format, root.names[name]).await?.pop();
+        let Some(record) = newest.filter(|it| dataset::is_record(&it.schema.dims)) else {
+            return Ok(Vec::new());
+        };
+        let mut labels = Vec::new();
+        for piece in record.labels.pieces {
+            labels.extend(self.place.get_bytes(piece, RECORD_BYTES).await?);
+        }
+        let labels = Labels::decode(&labels)?;
+        let variables = dataset::variables(&labels).into_iter().flatten();
+        Ok(variables.map(|variable| dataset::array_name(name, variable)).collect())
     }
 
     /// Gives the rules that the cluster is to adopt.
@@ -192,10 +212,12 @@ impl Restoring<'_> {
     async fn admit(&self, chosen: &Chosen, needs: &[Needs]) -> Result<()> {
         let room = self.node.local.catalog.room_to_restore(chosen.backup).await?;
         let found = run_all(chosen.names().map(|name| self.revived(name)).collect()).await?;
-        let left = needs.iter().zip(&found).flat_map(|(needs, found)| {
-            needs.iter().filter(|(number, _)| !found.has_back(**number, self.id))
+        let left = chosen.names().zip(needs).zip(&found).flat_map(|((of, needs), found)| {
+            let left = of.versions.iter().filter(|it| !found.has_back(it.number, self.id));
+            left.filter(move |it| it.original(of.versions).is_none())
+                .filter_map(|it| needs.get(&it.number))
         });
-        room.admit(left.map(|(_, bytes)| bytes).sum())
+        room.admit(left.sum())
     }
 
     /// Counts what can be read now, whichever run brought it back.
@@ -243,13 +265,21 @@ impl Restoring<'_> {
             return Ok(());
         }
         let Backups { local, coordinator, .. } = self.node;
+        let revival = version.revival(of.backup, part);
+        if let Some(&SavedVersion { number, created_ms, .. }) = version.original(of.versions) {
+            let undo = Undo { name: of.name.into(), number, created_ms, revival: revival.clone() };
+            match local.catalog.revive_undo(undo).await {
+                Err(cause) if cause.kind == ErrorKind::Gone => {}
+                ending => return ending,
+            }
+        }
         let restoring = async {
             let held = found.newest.as_ref().map_or(&[][..], |it| &it.labels.pieces);
             for &piece in version.labels.pieces.iter().filter(|it| !held.contains(it)) {
                 let piece = self.place.get_bytes(piece, RECORD_BYTES).await?;
                 local.catalog.put_labels("", vec![piece], &[]).await?;
             }
-            let from = (&*self.place.vault.at.url, version.revival(of.backup, part));
+            let from = (&*self.place.vault.at.url, revival);
             let job = coordinator.revive(self.user, of.name, version, from, found.newest.as_ref());
             self.ending_of(job.await?).await?
         };

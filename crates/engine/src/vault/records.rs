@@ -64,7 +64,7 @@ pub struct SavedVersion {
     pub labels: LabelsRef,
     pub description: String,
     user: String,
-    created_ms: u64,
+    pub created_ms: u64,
     is_edited: bool,
     restored_from: Option<u64>,
     pub tenure: Tenure,
@@ -115,6 +115,19 @@ impl SavedVersion {
             tenure,
             shards,
         }
+    }
+
+    /// The earlier of a name's `versions` that an undo made this one from, if it is among them.
+    pub fn original<'a>(&self, versions: &'a [Self]) -> Option<&'a Self> {
+        self.restored_from?;
+        versions
+            .iter()
+            .take_while(|it| it.number < self.number)
+            .filter(|it| {
+                (it.shards, &it.schema, &it.layout) == (self.shards, &self.schema, &self.layout)
+                    && (&it.labels, &it.description) == (&self.labels, &self.description)
+            })
+            .last()
     }
 
     pub fn revival(&self, backup: Digest, part: RestorePart) -> Revival {
