@@ -52,7 +52,7 @@ impl Client {
             0 => Vec::new(),
             // The node decodes these on all its cores.
             1..=ONE_CALL_BYTES => {
-                return self.read_part(array, (region, &[]), false).await?.unpack(see);
+                return self.read_part(array, (region, &[]), Form::Cells).await?.unpack(see);
             }
             _ => self.route(array, region).await?,
         };
@@ -98,16 +98,16 @@ impl Client {
             let shared = shared.clone();
             AbortOnDropHandle::new(tokio::spawn(async move {
                 let (client, array, _) = &*shared;
-                let attempt = async |is_tiles| {
-                    let reply = client.read_part(array, (&part, &via), is_tiles).await?;
+                let attempt = async |form| {
+                    let reply = client.read_part(array, (&part, &via), form).await?;
                     let (shared, part) = (shared.clone(), part.clone());
                     blocking(move || (shared.2)(&part, reply)).await
                 };
                 let is_tiles = is_dense(array, &part);
-                match attempt(is_tiles).await {
-                    // A node that decodes a damaged tile turns to another copy, and has its own
-                    // repaired.
-                    Err(Error { kind: Corrupt, .. }) if is_tiles => attempt(false).await,
+                match attempt(if is_tiles { Form::Tiles } else { Form::Cells }).await {
+                    Err(Error { kind: Corrupt, .. }) if is_tiles => {
+                        attempt(Form::CheckedCells).await
+                    }
                     ended => ended,
                 }
             }))
@@ -119,16 +119,27 @@ impl Client {
         &self,
         array: &ArrayInfo,
         (part, via): (&Region, &[Url]),
-        is_tiles: bool,
+        form: Form,
     ) -> Result<Reply> {
+        let is_tiles = form == Form::Tiles;
         let (dtype, what) = (array.schema.dtype, if is_tiles { "tiles" } else { "cells" });
         let call = about(array, Method::GET, what).query("box", Ranges::from(part));
+        let call = if form == Form::CheckedCells { call.query("check", true) } else { call };
         let body = self.bytes(call.prefer(via.to_vec())).await?;
         let (got, wanted) = (body.len() as u64, part.cells() * dtype.size() as u64);
         let is_whole = is_tiles || got == wanted;
         ensure!(is_whole, Corrupt, "a node sent {got} bytes of cells, not {wanted}");
         Ok(Reply { part: part.clone(), dtype, is_tiles, body })
     }
+}
+
+/// How a part is asked for.
+#[derive(Clone, Copy, PartialEq)]
+enum Form {
+    Tiles,
+    Cells,
+    /// After a damaged tile. Every replica checks its copy, since any may have sent that.
+    CheckedCells,
 }
 
 /// What a node has sent for a part. Its methods block.

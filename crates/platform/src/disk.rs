@@ -104,9 +104,9 @@ pub trait Disk: Send + Sync + 'static {
     /// Hints that a shard's folder, which is yet to be made, will link files of another. The first
     /// hint counts. It does not block.
     fn wish_beside(&self, _folder: &str, _other: &str) {}
-    /// Tests each of several disks. It gives the names of the shards' folders that have gone with one
-    /// that has failed, or have come back with one that works again.
-    fn check(&self) -> Vec<String> {
+    /// Tests one of several disks. It gives the names of the shards' folders that have gone with it if it
+    /// has failed, or have come back if it works again.
+    fn check(&self, _number: usize) -> Vec<String> {
         Vec::new()
     }
     /// The shards' folders that are hidden by others of the same names. It does not block.

@@ -29,6 +29,9 @@ use crate::{Storage, files::Files, node::Process};
 /// Ticks are short while messages flow, since a message may be up to one tick late.
 const TICKS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(64)];
 
+/// How long a slow node's disk takes over each large read or write.
+const SLOW_DISK: Duration = Duration::from_millis(200);
+
 /// How long a client waits for one answer.
 const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -64,6 +67,10 @@ pub struct Setup {
     pub nodes: usize,
     /// The number of disks that each has.
     pub disks: usize,
+    /// The number of racks, among which the nodes are dealt in turn. It may be 0.
+    pub racks: usize,
+    /// The node whose disks take far longer than the others'.
+    pub slow_node: Option<usize>,
     /// Every node's settings.
     pub settings: Settings,
     /// See [`Config::retention`].
@@ -89,6 +96,8 @@ impl Setup {
             seed,
             nodes: 7,
             disks: 1,
+            racks: 0,
+            slow_node: None,
             settings: Settings { brick_bytes: Some(256), ..Settings::default() },
             retention: Duration::from_secs(24 * 3600),
             dead_after: Duration::from_secs(20),
@@ -119,6 +128,8 @@ impl Setup {
         Self {
             nodes: pick(sizes) as usize + if has_relays { 4 } else { 0 },
             disks,
+            racks: 0,
+            slow_node: None,
             relays: if has_relays { 2 } else { RELAYS },
             settings: Settings {
                 memory_bytes: pick(&[16, 512]) << 20,
@@ -182,7 +193,11 @@ impl Cluster {
             Machine::new(&net, &format!("n{node}:1"))
                 .with_drives(setup.disks, halocline_catalog::ARBITER)
                 .with_work_delay(setup.work_delay)
-                .with_disk_time(setup.disk_time)
+                .with_disk_time(if setup.slow_node == Some(node) {
+                    SLOW_DISK
+                } else {
+                    setup.disk_time
+                })
         };
         let cluster = Self {
             machines: (0..setup.nodes).map(machine).collect(),
@@ -244,6 +259,8 @@ impl Cluster {
         let config = Config::new(machine.addr().to_owned(), seeds, Digest::of(b"admin"));
         let config = Config { retention, work_retention: retention, dead_after, ..config };
         let config = Config { checks_invariants: true, relays: self.setup.relays, ..config };
+        let rack = node.checked_rem(self.setup.racks).map(|rack| rack.to_string());
+        let config = Config { rack, ..config };
         let (started, wrap) = (process.engine.clone(), self.wrap.clone());
         process.runtime.spawn(async move {
             let engine =

@@ -13,7 +13,7 @@ use crate::Client;
 const INTERVAL: Duration = Duration::from_millis(200);
 
 /// For each shard's folder on one disk, whether it has a manifest, and its number of bricks.
-type Folders = BTreeMap<String, (bool, usize)>;
+pub type Folders = BTreeMap<String, (bool, usize)>;
 
 /// Checks that every version is whole on three disks, less those that faults have harmed since the
 /// last repair. A stripe has three copies less one for each missing place. It never ends.
@@ -54,7 +54,7 @@ pub async fn watch_copies(client: &Client<'_>) {
     }
 }
 
-fn folders(files: Vec<(String, u64)>) -> Folders {
+pub fn folders(files: Vec<(String, u64)>) -> Folders {
     let mut folders = Folders::new();
     // Two of a node's drives may have the same file.
     let paths = BTreeSet::from_iter(files.into_iter().map(|(path, _)| path));
@@ -66,7 +66,7 @@ fn folders(files: Vec<(String, u64)>) -> Folders {
     folders
 }
 
-fn fewest_copies(
+pub fn fewest_copies(
     Version { layout, schema, cells, .. }: &Version,
     stripes: &[Stripe],
     disks: &[Folders],

@@ -19,6 +19,7 @@ mod faults;
 mod files;
 mod ledger;
 mod miscalculation;
+mod mixed;
 mod nemesis;
 mod node;
 mod operator;
@@ -42,11 +43,12 @@ pub use decoder::decode_stripes;
 use fastrand::Rng;
 use futures::{
     FutureExt,
-    future::{join, join3, select},
+    future::{OptionFuture, join3, select},
 };
 pub use miscalculation::{
     miscalculate, run_flawed, run_flawed_analyses, run_flawed_statistics, suspects,
 };
+pub use mixed::MIXED_SEEDS;
 use nemesis::Nemesis;
 pub use storage::{Mount, Storage, Tree};
 
@@ -95,7 +97,8 @@ pub fn run_statistics(seed: u64) -> Summary {
 
 fn run_with(seed: u64, draw: halocline_reference::draw::Drawer) -> Summary {
     let mut rng = Rng::with_seed(seed);
-    let cluster = Cluster::new(Setup::draw(&mut rng));
+    let is_mixed = MIXED_SEEDS.contains(&seed);
+    let cluster = Cluster::new(if is_mixed { mixed::draw } else { Setup::draw }(&mut rng));
     let mut client = Client::new(&cluster, rng.fork());
     client.draw = draw;
     let story = async {
@@ -105,7 +108,8 @@ fn run_with(seed: u64, draw: halocline_reference::draw::Drawer) -> Summary {
         join3(work, nemesis.run(rng.fork()), operator::run(&client, rng.fork())).await;
         audit(&client).await;
     };
-    let watchers = join(watch_copies(&client), operator::replace_removed(&client));
+    let claims = OptionFuture::from(is_mixed.then(|| mixed::watch_claims(&client)));
+    let watchers = join3(watch_copies(&client), operator::replace_removed(&client), claims);
     cluster.run(select(story.boxed_local(), watchers.boxed_local()).map(drop));
     Summary::of(&client)
 }

@@ -37,9 +37,9 @@ impl Store {
         self.platform.disk.space_at(&folder(shard)).is_ok_and(|space| space.is_short())
     }
 
-    /// Tests the disks, and raises the alarm for each shard that has gone or come back with one.
-    pub fn check_disks(&self) {
-        let changed = self.platform.disk.check();
+    /// Tests a disk, and raises the alarm for each shard that has gone or come back with it.
+    pub fn check_disk(&self, number: usize) {
+        let changed = self.platform.disk.check(number);
         self.look_again(&changed.iter().filter_map(|it| parse_folder(it)).collect());
     }
 

@@ -141,6 +141,19 @@ pub struct Read {
     ranges: Option<String>,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub struct ReadCells {
+    /// The version. It is required, so that a read in several calls cannot mix two.
+    version: u64,
+    /// Half-open ranges from 0, such as `0:10,5:8`, or else the whole array.
+    #[serde(rename = "box")]
+    ranges: Option<String>,
+    /// Has every replica check its copy of the box first, and repair it if it is damaged.
+    #[serde(default)]
+    check: bool,
+}
+
 impl Read {
     /// Where the box lies in the version's grid.
     pub fn region(&self, version: &Version) -> Result<Region> {
@@ -168,18 +181,21 @@ impl Read {
 }
 
 /// At most 64 MiB of one version's cells: little-endian, in C order.
-#[utoipa::path(get, path = "/v1/arrays/{name}/cells", params(("name" = String, Path), Read),
+#[utoipa::path(get, path = "/v1/arrays/{name}/cells", params(("name" = String, Path), ReadCells),
     responses((status = OK, content_type = "application/octet-stream")))]
 pub async fn cells(
     State(api): State<Api>,
     Extension(user): Extension<User>,
     Path(name): Path<String>,
-    Query(read): Query<Read>,
+    Query(ReadCells { version, ranges, check }): Query<ReadCells>,
 ) -> Reply<impl IntoResponse> {
-    let (api, user, read) = (&api, &user, &read);
+    let (api, user, read) = (&api, &user, &Read { version, ranges });
     let cells = |version: Version| async move {
         let (region, bytes) = read.limited(&version)?;
         let room = api.room.for_client(&user.name, bytes).await;
+        if check {
+            api.engine.reader().check_copies(&user.name, &version, &region).await?;
+        }
         Ok(room.send(api.engine.reader().read(&user.name, &version, &region).await?).await)
     };
     Ok(while_opening(api, (&name, read.version), cells).await?)

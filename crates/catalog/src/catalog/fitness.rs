@@ -3,15 +3,30 @@
 use std::time::Duration;
 
 use halocline_core::{Error, Result, error};
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::{Instant, sleep},
+};
 
 use super::Catalog;
-use crate::{Trouble, timeouts};
+use crate::timeouts;
 
 impl Catalog {
     /// Tests that the node's folder is still there, and takes writes.
     pub async fn check_disk(&self) -> Result<()> {
         Ok(self.0.node.check_disk().await?)
+    }
+
+    /// Waits for a test of one disk, to its end. If that takes too long, the node counts as silent meanwhile.
+    pub async fn watch_for_stall<T>(&self, check: impl Future<Output = T>) -> T {
+        self.0.node.watch_for_stall(check).await
+    }
+
+    /// The roll calls to come. Each is to be told whether the catalog knows of all that the disks have lost.
+    pub fn roll_calls(&self) -> mpsc::UnboundedReceiver<oneshot::Sender<bool>> {
+        let (sender, calls) = mpsc::unbounded_channel();
+        *self.0.node.roll_calls.lock() = Some(sender);
+        calls
     }
 
     /// Has the next heartbeat say how much room there is now, and which disks have failed.
@@ -62,7 +77,7 @@ impl Catalog {
 
     /// Fails if this node's disk has stalled, while most nodes can serve.
     pub fn ensure_not_stalled(&self) -> Result<()> {
-        let is_stalled = self.0.node.fitness.borrow().disk == Some(Trouble::DiskStalled);
+        let is_stalled = self.0.node.fitness.borrow().stalls > 0;
         let members = self.members();
         if is_stalled && 2 * members.iter().filter(|member| member.alive).count() > members.len() {
             return Err(error!(Unavailable, "the disk of node {} has stalled", self.me().addr));

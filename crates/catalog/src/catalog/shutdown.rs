@@ -2,11 +2,20 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use halocline_core::{ErrorKind, NodeId, Result};
+use futures::future::join_all;
+use halocline_core::{ErrorKind, NodeId, Peer, Result};
 use tokio::time::{sleep, timeout};
 
 use super::Catalog;
-use crate::{Outlook, Status, state::change, timeouts, wire::read};
+use crate::{
+    Outlook, Status,
+    state::change,
+    timeouts,
+    wire::{Request, read},
+};
+
+/// How long a roll call waits for a node to test its disks.
+const DISK_TEST: Duration = Duration::from_secs(2);
 
 impl Catalog {
     /// What would be left if the nodes with these ids or addresses stopped now.
@@ -41,16 +50,27 @@ impl Catalog {
         }
     }
 
-    /// Greets every node that is thought to be alive, and returns those that have died or restarted
-    /// since their last heartbeats. The leader would take a second or more to notice them.
+    /// Greets every node that is thought to be alive, and returns those that have died, restarted or
+    /// lost their disks since their last heartbeats. The leader would take a second or more to notice them.
     pub async fn find_missing_nodes(&self) -> Result<BTreeSet<NodeId>> {
+        self.call_roll(false).await
+    }
+
+    /// A node whose disks are slow to pass their test is missing too, unless it `may_be_busy`.
+    async fn call_roll(&self, may_be_busy: bool) -> Result<BTreeSet<NodeId>> {
         let members = self.fresh_members().await?;
         let alive = members.iter().filter(|member| member.alive).map(|member| &member.peer);
         let mut missing: BTreeSet<_> = alive.clone().map(|peer| peer.id).collect();
-        for greeting in self.0.node.link.greet_members(alive.cloned().collect()).await {
-            if greeting.registered {
-                missing.remove(&greeting.from.id);
-            }
+        let link = &self.0.node.link;
+        let greetings = link.greet_members(alive.cloned().collect()).await;
+        // A busy disk needs more time than a node that has died should cost.
+        let call = |node: Peer| async move {
+            let answer = timeout(DISK_TEST, link.send(&node, &Request::RollCall)).await;
+            answer.map_or(may_be_busy, |it| matches!(it, Ok(true))).then_some(node.id)
+        };
+        let present = greetings.into_iter().filter(|it| it.registered).map(|it| call(it.from));
+        for node in join_all(present).await.into_iter().flatten() {
+            missing.remove(&node);
         }
         Ok(missing)
     }
@@ -63,7 +83,7 @@ impl Catalog {
     /// The nodes that a change to `node` must not count on: the silent ones, and any others that
     /// have only just died.
     pub(super) async fn absent_besides(&self, node: NodeId) -> Result<BTreeSet<NodeId>> {
-        let mut missing = self.find_missing_nodes().await?;
+        let mut missing = self.call_roll(true).await?;
         // A node that is only slow to answer must not be removed as a dead one.
         missing.remove(&node);
         Ok(&missing | &self.view().members.silent())

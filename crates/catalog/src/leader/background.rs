@@ -29,6 +29,7 @@ impl Service {
                 let mut changes = handovers(state, &liveness);
                 if tick % timeouts::SLOW_ROUND_TICKS == 0 {
                     changes.extend(repairs::retirements(&metadata, &liveness, config.dead_after));
+                    changes.extend(repairs::drain(state, &liveness));
                     let kept = state.retention(self.time_as_leader() < config.dead_after);
                     changes.extend(tidying(state, self.clock_ms(), kept, config));
                 }

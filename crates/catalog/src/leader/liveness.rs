@@ -50,12 +50,15 @@ pub(super) struct Liveness {
 }
 
 impl Liveness {
-    /// Starts from the nodes that the previous leader found silent. That leader has itself been
-    /// silent since before the election.
-    pub fn new(silent: BTreeSet<NodeId>, predecessor: Option<NodeId>) -> Self {
-        let missed = Health { silence: timeouts::ELECTION_WAIT, ..Health::default() };
-        let nodes = predecessor.map(|node| (node, missed)).into_iter().collect();
-        Self { nodes, silent, troubles: BTreeMap::new(), ticks: 0 }
+    /// Starts from the nodes that the previous leader found silent, and goes on counting from what each
+    /// had [`lost`](Health::lost). That leader has itself been silent since before the election.
+    pub fn new(silent: BTreeMap<NodeId, Duration>, predecessor: Option<NodeId>) -> Self {
+        let inherit = |(&node, &lost)| (node, Health { lost, ..Health::default() });
+        let mut nodes = BTreeMap::from_iter(silent.iter().map(inherit));
+        if let Some(node) = predecessor {
+            nodes.entry(node).or_default().silence = timeouts::ELECTION_WAIT;
+        }
+        Self { nodes, silent: silent.into_keys().collect(), troubles: BTreeMap::new(), ticks: 0 }
     }
 
     pub fn hear(&mut self, node: NodeId, heartbeat: &Heartbeat, dead_after: Duration) {
@@ -177,6 +180,20 @@ impl Liveness {
 
     pub fn silent(&self) -> &BTreeSet<NodeId> {
         &self.silent
+    }
+
+    /// Each silent node, with what it has [`lost`](Health::lost).
+    pub fn silences(&self) -> BTreeMap<NodeId, Duration> {
+        let lost = |node| self.nodes.get(node).map_or(Duration::ZERO, |health| health.lost);
+        self.silent.iter().map(|node| (*node, lost(node))).collect()
+    }
+
+    /// Whether a node has been silent for too long. What an earlier leader knew may be out of date, so the
+    /// node must also have had time to be heard by this one.
+    pub fn is_dead(&self, node: NodeId, dead_after: Duration) -> bool {
+        let Health { lost, silence, heartbeat, .. } = self.health(node);
+        let wait = 2 * (timeouts::heartbeat_interval(self.count()) + timeouts::grace(self.count()));
+        lost >= dead_after && (heartbeat.is_some() || silence >= wait.min(dead_after))
     }
 
     /// Why a node that is running cannot serve.

@@ -87,7 +87,7 @@ impl Leadership {
             sleep(timeouts::RAFT_POLL).await;
         }
         tracing::info!(term, "leading the catalog");
-        let service = Arc::new(Service::new(link.clone(), voter, members.silent()));
+        let service = Arc::new(Service::new(link.clone(), voter, members.silences()));
         *self.service.lock() = Some(service.clone());
         link.follow(Leader { term, peer: link.me.clone() });
         tokio::join!(biased; service.watch_heartbeats(), service.greet_retired_nodes(), service.run_background_loop(), service.keep_voters(), service.watch_for_room(), service.step_down_when_unfit(), service.watch_for_seal());

@@ -1,6 +1,6 @@
 //! The leader's service, which answers heartbeats, reads and writes during one term.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use halocline_core::{NodeId, Peer, Result, ensure};
@@ -44,7 +44,7 @@ pub(super) struct Service {
 }
 
 impl Service {
-    pub fn new(link: Arc<Link>, voter: Arc<Voter>, silent: BTreeSet<NodeId>) -> Self {
+    pub fn new(link: Arc<Link>, voter: Arc<Voter>, silent: BTreeMap<NodeId, Duration>) -> Self {
         let began = Instant::now();
         let first_clock_ms = voter.metadata().state.clock_ms();
         // If a follower has already told this node that it leads, the previous leader is on record
@@ -265,7 +265,7 @@ impl Service {
     }
 
     pub fn roster(&self, state: &State, since: u64) -> Roster {
-        let silent = self.liveness.lock().silent().iter().copied().collect();
+        let silent = self.liveness.lock().silences();
         Roster { update: state.roster_since(since), silent }
     }
 }

@@ -174,6 +174,17 @@ impl<N: Copy + Ord> Racks<N> {
         self
     }
 
+    /// Whether `node` would be the third of a set in a rack or host whose loss copies survive. That is
+    /// one too many for copies and for a stripe alike.
+    pub(crate) fn endangers(&self, node: N, set: impl IntoIterator<Item = N>) -> bool {
+        self.crowds_set(true, node, set)
+    }
+
+    /// Whether a node may have a place of a stripe, beside those that have its others.
+    pub(crate) fn has_place_for(&self, node: N, others: &[N]) -> bool {
+        !others.contains(&node) && !self.endangers(node, others.iter().copied())
+    }
+
     /// As [`crowds`](Self::crowds), for copies or for the places of a stripe.
     pub(crate) fn crowds_set(
         &self,
@@ -186,7 +197,10 @@ impl<N: Copy + Ord> Racks<N> {
             levels.iter_mut().filter(|(it, _)| it.are_together(node, other)).any(
                 |(level, mates)| {
                     *mates += 1;
-                    *mates >= if is_striped { Stripe::PARITIES } else { level.limit }
+                    match is_striped {
+                        true => *mates >= Stripe::PARITIES && level.limit <= Stripe::PARITIES,
+                        false => *mates >= level.limit,
+                    }
                 },
             )
         };

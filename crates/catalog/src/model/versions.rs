@@ -110,8 +110,10 @@ pub struct Located {
     pub heirs: Placement,
     /// The size of one copy of each shard.
     pub sizes: BTreeMap<u32, u64>,
-    /// The stripes that any of the shards are in. Such a shard has one member.
+    /// The stripes that any of the shards are in. Such a shard has one member, unless it is tripled.
     pub stripes: Vec<Stripe>,
+    /// The shards of stripes that have three members.
+    pub tripled: Vec<u32>,
 }
 
 impl Located {

@@ -10,7 +10,10 @@ use std::{
 };
 
 use halocline_platform::Disk;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
 
 use super::LocalNode;
 use crate::{Trouble, files, timeouts};
@@ -23,7 +26,7 @@ impl LocalNode {
     pub(super) async fn check_disk_periodically(self: Arc<Self>) {
         let mut failures = 0;
         loop {
-            let result = self.check_disk_or_stall().await;
+            let result = self.watch_for_stall(self.check_disk()).await;
             failures = if result.is_ok() { 0 } else { failures + 1 };
             if let (Err(cause), FAILURES_IN_A_ROW) = (&result, failures) {
                 tracing::warn!("this node's disk has failed its test: {cause}");
@@ -35,16 +38,36 @@ impl LocalNode {
         }
     }
 
+    /// Waits for a test of a disk, and counts as stalled while that is overdue. It must not be cancelled.
     /// The wait is counted in ticks, so that a pause of the whole process is not taken for a stall.
-    async fn check_disk_or_stall(&self) -> io::Result<()> {
-        let mut check = pin!(self.check_disk());
+    pub async fn watch_for_stall<T>(&self, check: impl Future<Output = T>) -> T {
+        let mut check = pin!(check);
         for _ in 0..timeouts::ms(timeouts::DISK_STALL) / timeouts::ms(timeouts::TICK) {
             if let Ok(result) = timeout(timeouts::TICK, &mut check).await {
                 return result;
             }
         }
-        self.note_fitness(|fitness| fitness.disk = Some(Trouble::DiskStalled));
-        check.await
+        self.note_fitness(|it| (it.stalls, it.disk) = (it.stalls + 1, Some(Trouble::DiskStalled)));
+        let result = check.await;
+        self.note_fitness(|fitness| fitness.stalls -= 1);
+        result
+    }
+
+    /// Whether its disks work now, but for any whose losses the catalog has been told of.
+    pub(super) async fn answer_roll_call(&self) -> bool {
+        let engine = self.roll_calls.lock().clone();
+        if let Some(engine) = engine {
+            let (call, answer) = oneshot::channel();
+            if engine.send(call).is_err() || answer.await != Ok(true) {
+                return false;
+            }
+        }
+        for _ in 0..FAILURES_IN_A_ROW {
+            if self.check_disk().await.is_ok() {
+                return true;
+            }
+        }
+        false
     }
 
     /// Tests the disk once. A full disk passes, since it still gives what it has.

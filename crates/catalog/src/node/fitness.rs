@@ -15,6 +15,8 @@ use crate::Trouble;
 #[derive(Clone, Copy)]
 pub(crate) struct Fitness {
     pub disk: Option<Trouble>,
+    /// The tests of its disks that are long overdue.
+    pub stalls: u32,
     /// Whether the engine cannot list its shards.
     pub store_fails: bool,
     /// Unknown until the first check has ended.
@@ -25,12 +27,13 @@ pub(crate) struct Fitness {
 
 impl Fitness {
     pub fn new() -> Self {
-        Self { disk: None, store_fails: false, is_callable: None, since: Instant::now() }
+        Self { disk: None, stalls: 0, store_fails: false, is_callable: None, since: Instant::now() }
     }
 
     pub fn trouble(&self) -> Option<Trouble> {
         let port = (self.is_callable != Some(true)).then_some(Trouble::Uncallable);
-        port.or(self.disk).or(self.store_fails.then_some(Trouble::DiskFails))
+        let stall = (self.stalls > 0).then_some(Trouble::DiskStalled);
+        port.or(stall).or(self.disk).or(self.store_fails.then_some(Trouble::DiskFails))
     }
 
     /// How long the node has been without trouble.

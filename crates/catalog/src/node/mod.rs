@@ -19,7 +19,7 @@ use halocline_core::{Digest, Error, ErrorKind, Result};
 use halocline_platform::{DiskState, Platform, Space};
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, SetOnce, watch},
+    sync::{Notify, SetOnce, mpsc, oneshot, watch},
     task::JoinSet,
     time::{Instant, sleep, timeout},
 };
@@ -74,6 +74,8 @@ pub(crate) struct LocalNode {
     failed_disks: Mutex<Vec<FailedDisk>>,
     volume: u64,
     pub replicator: Mutex<ReplicatorReport>,
+    /// Where roll calls go, once the engine has started.
+    pub roll_calls: Mutex<Option<mpsc::UnboundedSender<oneshot::Sender<bool>>>>,
     pub fitness: watch::Sender<Fitness>,
     callers: Mutex<Callers>,
     /// Notified when the voters change, so that their addresses are saved at once. After a power
@@ -103,6 +105,7 @@ impl LocalNode {
             failed_disks: Mutex::default(),
             volume,
             replicator: Mutex::default(),
+            roll_calls: Mutex::default(),
             fitness: watch::Sender::new(Fitness::new()),
             callers: Mutex::default(),
             new_voters: Notify::new(),
@@ -149,6 +152,7 @@ impl LocalNode {
             _ if !is_for_me => {
                 Err(Refusal::retry(format!("another node is now at {}", link.me.addr)))
             }
+            Request::RollCall => Ok(encode(&self.answer_roll_call().await)),
             Request::CallBack => Ok(encode(&self.call_back(&from).await)),
             Request::Relay(request) => Ok(encode(&self.relay.ask(from, request).await)),
             Request::ProbeRelay => Ok(encode(&self.relay.reaches_leader().await)),

@@ -1,5 +1,5 @@
 //! How much repair and moving is left. Working that out takes time in proportion to what is left,
-//! except that a cluster with racks checks every replica set.
+//! except that it looks over every replica set for crowded racks and tripled places.
 
 use std::collections::BTreeSet;
 
@@ -36,9 +36,14 @@ impl State {
                 backlog.move_bytes += fair.saturating_sub(self.nodes[&id].bytes);
             }
         }
-        let crowded: Vec<_> = self.crowded(&self.racks()).map(|(_, set)| set.bytes).collect();
+        let racks = &self.racks();
+        let crowded: Vec<_> = self.crowded(racks).map(|(_, set)| set.bytes).collect();
         backlog.move_bytes += crowded.iter().sum::<u64>();
-        backlog.is_clear = sets.is_empty() && self.growing.is_empty() && crowded.is_empty();
+        let mut tripled = self.quiet_stripes_with_copies(racks);
+        backlog.is_clear = sets.is_empty()
+            && self.growing.is_empty()
+            && crowded.is_empty()
+            && tripled.all(|first| self.way_to_fewer_copies(first, racks).is_none());
         (backlog, fewest)
     }
 

@@ -102,6 +102,14 @@ impl State {
             .map(|(id, _)| id)
     }
 
+    /// A suspect that could not be spared when it was set aside, and now can.
+    pub fn suspect_to_drain(&self, silent: &BTreeSet<NodeId>) -> Option<NodeId> {
+        self.as_good_as_lost(&BTreeSet::new()).into_iter().find(|&id| {
+            self.desired_state(id) == DesiredState::Stay
+                && self.check_enough_stay(id, silent).is_ok()
+        })
+    }
+
     fn check_enough_stay(&self, id: NodeId, silent: &BTreeSet<NodeId>) -> Result<()> {
         let is_away = |node| node == id || silent.contains(&node) || self.is_reserved(node);
         let left = self.staying().filter(|&node| !is_away(node)).count();

@@ -70,6 +70,7 @@ impl State {
                 epoch: set.epoch,
                 replica_state: set.replicas[&id],
                 safe_copies: self.safe_copies(set, silent),
+                must_read: self.must_read(set, id),
                 is_striped: set.is_striped(),
                 others,
                 shards,

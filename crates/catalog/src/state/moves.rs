@@ -63,6 +63,10 @@ pub(crate) enum Step {
     Reopen { job: JobId, fence: u64 },
     /// Gives an empty [place](super::places) room for three members, since no node is free to take it.
     Triple(ReplicaSetId),
+    /// The same for any place that the leader finds no fit node for. Its member stays one.
+    GiveCopies { set: ReplicaSetId, epoch: u64 },
+    /// Makes a tripled place single again, on one of its members.
+    TakeCopiesBack { set: ReplicaSetId, epoch: u64, keep: NodeId },
 }
 
 impl Step {
@@ -114,6 +118,17 @@ impl State {
                     self.replica_set_mut(set).is_tripled = true;
                 }
             }
+            Step::GiveCopies { set, epoch } => {
+                if at(set, epoch).is_some_and(|set| set.is_single() && set.leaving.is_none()) {
+                    self.replica_set_mut(set).is_tripled = true;
+                    self.unsettled.insert(set);
+                }
+            }
+            Step::TakeCopiesBack { set, epoch, keep } => {
+                if at(set, epoch).is_some_and(|set| self.can_be_single(set, keep)) {
+                    self.make_single(set, keep);
+                }
+            }
             Step::Unpin(job) => self.unpin(job),
             Step::Excuse { job, node } => self.excuse(job, node),
             Step::Recruit { shard, to } => self.recruit(shard, to),
@@ -137,6 +152,22 @@ impl State {
         let is_free = set.leaving.is_none() && set.vacancies(self.copies) == 0;
         let is_outside = !set.replicas.contains_key(&to) && !self.has_other_place(id, to);
         is_free && set.has_member(from) && is_outside
+    }
+
+    fn can_be_single(&self, set: &ReplicaSetRecord, keep: NodeId) -> bool {
+        let is_free = set.has_member(keep) && !self.singly_placed(set).contains(&keep);
+        let is_still = self.places(set).all(|place| place.leaving.is_none());
+        set.is_tripled && is_free && is_still && self.is_whole(set)
+    }
+
+    fn make_single(&mut self, id: ReplicaSetId, keep: NodeId) {
+        let readers = self.readers(&self.sets[&id]);
+        let set = self.replica_set_mut(id);
+        (set.is_tripled, set.readers) = (false, readers);
+        for node in Vec::from_iter(set.members().filter(|&node| node != keep)) {
+            self.set_replica_state(id, node, ReplicaState::Former);
+        }
+        self.review(id);
     }
 
     /// Ends a replica set's move, and gives the node that was arriving.
@@ -185,6 +216,7 @@ impl State {
             }
             _ => return,
         }
+        self.replica_set_mut(id).damaged.remove(&node);
         self.review(id);
     }
 
@@ -200,8 +232,22 @@ impl State {
         self.running.keys().copied().filter(reads).collect()
     }
 
+    /// See [`HeldSet::must_read`](crate::HeldSet::must_read). A retired node deletes nothing.
+    pub(super) fn must_read(&self, set: &ReplicaSetRecord, node: NodeId) -> bool {
+        let is_active = |former| self.incarnation(former).is_some();
+        let may_have_forgotten =
+            set.damaged.get(&node).is_some_and(|&then| self.incarnation(node) != Some(then));
+        match set.replicas[&node] {
+            ReplicaState::Arriving => true,
+            ReplicaState::Filling => {
+                may_have_forgotten || set.with(ReplicaState::Former).any(is_active)
+            }
+            ReplicaState::Settled | ReplicaState::Former => false,
+        }
+    }
+
     fn can_release(&self, set: &ReplicaSetRecord) -> bool {
-        self.places(set).all(|place| place.is_settled(self.copies))
+        self.is_whole(set)
             && set.with(ReplicaState::Former).next().is_some()
             && !set.readers.iter().any(|job| self.running.contains_key(job))
     }

@@ -231,6 +231,7 @@ impl State {
         let is_touched = |it: &&Stripe| it.shards().any(|index| sizes.contains_key(&index));
         Ok(Located {
             stripes: stripes.iter().filter(is_touched).cloned().collect(),
+            tripled: sets().filter(|(_, set)| set.is_tripled).map(|(index, _)| index).collect(),
             sizes,
             heirs: sets()
                 .filter_map(|(index, set)| Some((index, self.heirs(set)?.map(|id| self.peer(id)))))

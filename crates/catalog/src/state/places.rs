@@ -4,8 +4,9 @@
 //! node's state, its bytes and its garbage belong to a place, and a node that has left one place keeps
 //! those files even if it is given another. Three copies are the case of one place with three members.
 //!
-//! A place that has lost its member is *tripled* if every other node has a place already. It then has
-//! three members like any set, which may have other places too, since no two losses can take it away.
+//! A place is *tripled* if it can have no node of its own that stays, has room and crowds no rack. It then has
+//! three members like any set, which may have other places too, since no two losses can take it away. It
+//! becomes single again once there is such a node.
 //!
 //! Stripes on the same nodes share their sets. Only a version knows which of its shards are parity.
 
@@ -13,8 +14,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use halocline_core::{NodeId, Result, StageId, Stripe, ensure};
 
-use super::{State, sets::ReplicaSetRecord};
-use crate::{FinishedShard, ReplicaSetId, ReplicaState};
+use super::{State, Step, sets::ReplicaSetRecord};
+use crate::{FinishedShard, Racks, ReplicaSetId, ReplicaState};
 
 impl ReplicaSetRecord {
     pub(super) fn is_striped(&self) -> bool {
@@ -51,36 +52,45 @@ impl State {
         singles.chain((!set.is_single()).then_some(set))
     }
 
-    /// The settled members of those sets.
-    pub(super) fn settled<'a>(&'a self, set: &'a ReplicaSetRecord) -> impl Iterator<Item = NodeId> {
-        self.kept_apart(set).flat_map(|place| place.with(ReplicaState::Settled))
+    /// The members of those sets, and the nodes that are arriving in them.
+    pub(super) fn rivals<'a>(&'a self, set: &'a ReplicaSetRecord) -> impl Iterator<Item = NodeId> {
+        self.kept_apart(set).flat_map(|it| it.members().chain(it.with(ReplicaState::Arriving)))
     }
 
-    /// How many of those members can give every shard, with the help of any tripled places.
-    pub(super) fn enough(&self, set: &ReplicaSetRecord) -> usize {
-        self.kept_apart(set).count().saturating_sub(if set.is_single() {
-            Stripe::PARITIES
-        } else {
-            0
-        })
+    /// The members of the single places of a set's stripe.
+    pub(super) fn singly_placed(&self, set: &ReplicaSetRecord) -> Vec<NodeId> {
+        self.places(set).filter(|it| it.is_single()).flat_map(ReplicaSetRecord::members).collect()
     }
 
-    /// The fewest further losses that would lose a set's shards, if only some nodes count. Where
-    /// places are tripled, it may take more.
+    /// Whether all the sets that protect a set's shards are settled.
+    pub(super) fn is_whole(&self, set: &ReplicaSetRecord) -> bool {
+        self.places(set).all(|place| place.is_settled(self.copies))
+    }
+
+    /// The fewest further losses, up to three, that would lose a set's shards if only some nodes count.
     pub(super) fn safe_copies_among(
         &self,
         set: &ReplicaSetRecord,
         counts: impl Fn(&NodeId) -> bool,
     ) -> u32 {
-        let copies = |it: &ReplicaSetRecord| it.with(ReplicaState::Settled).filter(&counts).count();
-        // Fewer losses than this take away only so many single places, and the tripled ones that are short.
-        let outlasts_fewer_than = |&losses: &usize| {
-            let may_go =
-                |it: &&ReplicaSetRecord| copies(it) < if it.is_single() { 1 } else { losses };
-            set.is_striped()
-                && self.places(set).filter(may_go).count() + losses <= Stripe::PARITIES + 1
-        };
-        copies(set).max((1..=Stripe::PARITIES + 1).rfind(outlasts_fewer_than).unwrap_or(0)) as u32
+        let count = |it: &ReplicaSetRecord| it.with(ReplicaState::Settled).filter(&counts).count();
+        let most = Stripe::PARITIES + 1;
+        if !set.is_striped() {
+            return count(set) as u32;
+        }
+        if self.places(set).all(ReplicaSetRecord::is_single) {
+            let gone = self.places(set).filter(|place| count(place) == 0).count();
+            return count(set).max(most.saturating_sub(gone)) as u32;
+        }
+        // It takes the loss of this place and any two others, which may have nodes in common.
+        let others = Vec::from_iter(self.places(set).filter(|&it| !std::ptr::eq(it, set)));
+        let pairs = (0..others.len()).flat_map(|one| (0..one).map(move |other| (one, other)));
+        let losses = pairs.map(|(one, other)| {
+            let places = [set, others[one], others[other]].into_iter();
+            let nodes = places.flat_map(|it| it.with(ReplicaState::Settled)).filter(&counts);
+            BTreeSet::from_iter(nodes).len()
+        });
+        losses.fold(most, usize::min) as u32
     }
 
     /// The same, leaving out these nodes.
@@ -101,6 +111,37 @@ impl State {
     pub(super) fn needs_tripling(&self, id: ReplicaSetId) -> bool {
         self.sets.get(&id).is_some_and(|set| set.is_single() && set.vacancies(self.copies) > 0)
             && self.active_nodes().all(|(node, _)| self.has_other_place(id, node))
+    }
+
+    /// The first place of each stripe that has tripled places, and no trouble or move of any kind.
+    pub(super) fn quiet_stripes_with_copies<'a>(
+        &'a self,
+        racks: &'a Racks,
+    ) -> impl Iterator<Item = &'a ReplicaSetRecord> {
+        let tripled = self.sets.values().filter(|set| set.is_tripled);
+        let firsts = BTreeSet::from_iter(tripled.map(|set| set.stripe[0]));
+        let stays = |node| {
+            let is_leaving = self.draining.contains(&node) || self.is_reserved(node);
+            !is_leaving && self.suspicion(node).is_none()
+        };
+        firsts.into_iter().map(|id| &*self.sets[&id]).filter(move |first| {
+            self.is_whole(first)
+                && !self.has_exposed_copies(first, racks)
+                && self.places(first).all(|it| it.leaving.is_none() && it.members().all(stays))
+        })
+    }
+
+    /// The step that makes one of such a stripe's places single, if a member is free to keep it.
+    pub(super) fn way_to_fewer_copies(
+        &self,
+        first: &ReplicaSetRecord,
+        racks: &Racks,
+    ) -> Option<Step> {
+        let taken = self.singly_placed(first);
+        first.stripe.iter().find_map(|&set| {
+            let keep = self.sets[&set].members().find(|&it| racks.has_place_for(it, &taken))?;
+            Some(Step::TakeCopiesBack { set, epoch: self.sets[&set].epoch, keep })
+        })
     }
 
     /// The nodes that the widest stripe needs.

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use halocline_core::NodeId;
+use halocline_core::{NodeId, Stripe};
 
 use super::{State, sets::ReplicaSetRecord};
-use crate::{Domain, Racks, ReplicaSetId, Spot, Spread};
+use crate::{Domain, Racks, ReplicaSetId, ReplicaState, Spot, Spread};
 
 impl State {
     pub fn spot(&self, id: NodeId) -> Spot<'_> {
@@ -31,12 +31,39 @@ impl State {
         sets.map(|(&id, set)| (id, set.as_ref())).filter(|(_, set)| {
             let nodes = || self.kept_apart(set).flat_map(ReplicaSetRecord::destination);
             let crowds = |node| racks.crowds_set(set.is_single(), node, nodes());
-            // The limit for copies can always be met, and the one for stripes may not.
-            let has_room = |node| !crowds(node) && nodes().all(|other| other != node);
-            set.target.is_none()
-                && set.destination().any(crowds)
-                && (!set.is_single() || self.staying().any(has_room))
+            set.target.is_none() && set.destination().any(crowds)
         })
+    }
+
+    /// Whether a move lowers no margin, whenever it ends. The `rivals` are [the set's](Self::rivals).
+    pub(super) fn is_safe_move(
+        &self,
+        id: ReplicaSetId,
+        (from, to): (NodeId, NodeId),
+        rivals: impl Iterator<Item = NodeId>,
+        racks: &Racks,
+    ) -> bool {
+        let set = &self.sets[&id];
+        // Only the copy of a settled member counts.
+        set.replicas.get(&from) != Some(&ReplicaState::Settled)
+            || self.is_whole(set)
+                && !self.would_expose(set, to, rivals.filter(|&node| node != from), racks)
+    }
+
+    /// Whether one rack or host might take a set's shards with it, if a node were a member beside these.
+    pub(super) fn would_expose(
+        &self,
+        set: &ReplicaSetRecord,
+        node: NodeId,
+        fellows: impl Iterator<Item = NodeId>,
+        racks: &Racks,
+    ) -> bool {
+        racks.endangers(node, fellows) || set.is_single() && self.has_exposed_copies(set, racks)
+    }
+
+    /// Whether a tripled place of a set's stripe would be lost with one rack or host.
+    pub(super) fn has_exposed_copies(&self, set: &ReplicaSetRecord, racks: &Racks) -> bool {
+        self.places(set).any(|it| it.members().any(|node| racks.endangers(node, it.members())))
     }
 
     /// Whether these are one node, or in one rack or host.
@@ -47,9 +74,19 @@ impl State {
     /// Whether all data has safe copies that do not all fail together, while these nodes are down.
     pub fn outlasts_any(&self, domain: Domain, down: &BTreeSet<NodeId>) -> bool {
         let lost = self.as_good_as_lost(down);
-        self.sets.values().filter(|set| !set.shards.is_empty()).all(|set| {
-            let safe = Vec::from_iter(self.settled(set).filter(|node| !lost.contains(node)));
-            safe.len() >= self.most_together(domain, &safe) + self.enough(set)
+        // One place answers for its stripe.
+        let sets = self.sets.iter().filter(|(id, it)| it.stripe.first().is_none_or(|it| it == *id));
+        sets.filter(|(_, set)| !set.shards.is_empty()).all(|(_, set)| {
+            let (mut gone, mut exposed) = (0, Vec::new());
+            for place in self.places(set) {
+                let safe = place.with(ReplicaState::Settled).filter(|node| !lost.contains(node));
+                let safe = Vec::from_iter(safe);
+                gone += usize::from(safe.is_empty());
+                let are_together = self.most_together(domain, &safe) == safe.len();
+                exposed.extend(safe.first().filter(|_| are_together));
+            }
+            let spare = if set.is_striped() { Stripe::PARITIES } else { 0 };
+            gone + self.most_together(domain, &exposed).min(exposed.len()) <= spare
         })
     }
 

@@ -12,6 +12,8 @@ use crate::{DesiredState, Racks, ReplicaSetId};
 
 /// The first [rules](super::RULES) under which places are remembered.
 const SINCE_RULES: u32 = 3;
+/// The first under which a way back must be [safe](State::is_safe_move).
+const SAFE_SINCE_RULES: u32 = 4;
 
 impl State {
     /// Notes the other members of each set that a node is about to lose its place in.
@@ -46,9 +48,14 @@ impl State {
         racks: &Racks,
     ) -> Option<Step> {
         let record = self.sets.get(&set).filter(|it| it.target.is_none())?;
-        let members = || self.kept_apart(record).flat_map(ReplicaSetRecord::destination);
-        let makes_room = |from: &NodeId| {
-            !racks.crowds_set(record.is_single(), to, members().filter(|it| it != from))
+        let makes_room = |&from: &NodeId| {
+            if self.rules < SAFE_SINCE_RULES {
+                let racks = if record.is_single() { &racks.clone().for_stripes() } else { racks };
+                let members = self.kept_apart(record).flat_map(ReplicaSetRecord::destination);
+                return !racks.crowds(to, members.filter(|&it| it != from));
+            }
+            !racks.crowds_set(record.is_single(), to, self.rivals(record).filter(|&it| it != from))
+                && self.is_safe_move(set, (from, to), self.rivals(record), racks)
         };
         // An empty place goes to a former member by the usual repair.
         let successors = record.members().filter(|_| record.vacancies(self.copies) == 0);

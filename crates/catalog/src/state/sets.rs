@@ -40,9 +40,13 @@ pub(crate) struct ReplicaSetRecord {
     /// If it is a [place](super::places) of a stripe, all that stripe's places.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) stripe: Vec<ReplicaSetId>,
-    /// Whether it is a place that has three members, since no node was free for it.
+    /// Whether it is a place that has three members, since no node was fit to have it alone.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) is_tripled: bool,
+    /// The replicas that have reported damage and not yet mended it, each with its incarnation then. Its
+    /// own record of that may not have reached its disk.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(super) damaged: BTreeMap<NodeId, u64>,
 }
 
 impl ReplicaSetRecord {
@@ -231,6 +235,7 @@ impl State {
     pub(super) fn release(&mut self, id: ReplicaSetId, node: NodeId) {
         let set = self.replica_set_mut(id);
         set.replicas.remove(&node);
+        set.damaged.remove(&node);
         let (bytes, node) = (set.bytes, self.node_mut(node));
         node.sets.remove(&id);
         node.bytes -= bytes;
@@ -241,6 +246,10 @@ impl State {
         let id = self.shard(shard).map(|shard| shard.set);
         if let Some(id) = id.filter(|id| self.sets[id].has_member(node)) {
             self.set_replica_state(id, node, ReplicaState::Filling);
+            if self.rules >= 4 {
+                let incarnation = self.nodes[&node].incarnation;
+                self.replica_set_mut(id).damaged.entry(node).or_insert(incarnation);
+            }
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use halocline_core::{NodeId, Peer};
@@ -16,7 +17,7 @@ pub(crate) struct Members(Mutex<Known>);
 #[derive(Default)]
 struct Known {
     stamp: u64,
-    silent: BTreeSet<NodeId>,
+    silent: BTreeMap<NodeId, Duration>,
     list: Arc<Vec<Member>>,
 }
 
@@ -36,13 +37,22 @@ impl Members {
     }
 
     pub fn silent(&self) -> BTreeSet<NodeId> {
+        self.0.lock().silent.keys().copied().collect()
+    }
+
+    /// See [`Roster::silent`].
+    pub fn silences(&self) -> BTreeMap<NodeId, Duration> {
         self.0.lock().silent.clone()
     }
 
     /// Takes in the leader's answer, unless a newer one has overtaken it.
     pub fn update(&self, Roster { update, silent }: Roster) {
-        let (mut known, silent) = (self.0.lock(), BTreeSet::from_iter(silent));
-        if update.stamp < known.stamp || update.stamp == known.stamp && silent == known.silent {
+        let mut known = self.0.lock();
+        if update.stamp < known.stamp {
+            return;
+        }
+        if update.stamp == known.stamp && silent.keys().eq(known.silent.keys()) {
+            known.silent = silent;
             return;
         }
         let mut nodes = BTreeMap::new();
@@ -59,7 +69,7 @@ impl Members {
             nodes.remove(id);
         }
         let list = nodes.into_values().map(|Listed { peer, rack }| Member {
-            alive: !silent.contains(&peer.id),
+            alive: !silent.contains_key(&peer.id),
             draining: update.draining.contains(&peer.id),
             reserved: update.reserved.contains(&peer.id),
             sanction: update.suspects.get(&peer.id).copied(),

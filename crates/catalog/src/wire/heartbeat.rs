@@ -1,6 +1,6 @@
 //! The heartbeat that every node sends to the leader, and its reply.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use halocline_core::{NodeId, Peer};
 use serde::{Deserialize, Serialize};
@@ -58,6 +58,6 @@ pub(crate) struct HeartbeatReply {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Roster {
     pub update: RosterUpdate,
-    /// All the nodes whose heartbeats are overdue.
-    pub silent: Vec<NodeId>,
+    /// All the nodes whose heartbeats are overdue, each with how much of `--dead-after` has passed.
+    pub silent: BTreeMap<NodeId, Duration>,
 }

@@ -58,6 +58,8 @@ pub(crate) enum Request {
         addr: String,
         greeting: Greeting,
     },
+    /// Has a node test its disks. The reply is whether the copies that the catalog counts are there.
+    RollCall,
 }
 
 /// A relay's reply, from which its caller also learns who leads.

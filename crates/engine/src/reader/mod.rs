@@ -52,7 +52,7 @@ impl Reader {
     }
 
     /// The same cells, mostly as they are stored, for [`unpack_pieces`](crate::unpack_pieces) to
-    /// decode and check. If that finds damage, [`Reader::read`] has it repaired.
+    /// decode and check. If that finds damage, [`Reader::check_copies`] has it repaired.
     pub async fn read_pieces(
         &self,
         user: &str,
@@ -66,6 +66,16 @@ impl Reader {
             async move { source.read_stored(&run, false, move |tiles| pieces(&schema, tiles)).await? }
         };
         self.read_runs(user, (version, region), LEAST_STORED_RUN, read).await
+    }
+
+    /// Has every replica check its tiles of a region, and so repair any that are damaged.
+    pub async fn check_copies(&self, user: &str, version: &Version, region: &Region) -> Result<()> {
+        check(version, region)?;
+        let read = |source: Source, run: Run| async move {
+            source.check_copies(&run).await;
+            Ok(())
+        };
+        self.read_runs(user, (version, region), LEAST_STORED_RUN, read).await.map(drop)
     }
 
     /// What `read` makes of each run of a region's tiles.

@@ -8,9 +8,11 @@
 
 mod check;
 mod copy;
+mod disks;
 mod fit;
 mod garbage;
 mod inventory;
+mod losses;
 mod refold;
 mod repair;
 mod restore;
@@ -24,7 +26,8 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 pub use copy::Copy;
 use garbage::{DiskListing, Sorted};
 use halocline_catalog::{Directives, Holdings, Inquiry, ReplicaState};
-use halocline_core::{Counter, Result, ShardId};
+use halocline_core::{Result, ShardId};
+use losses::Losses;
 use parking_lot::Mutex;
 use repair::Left;
 pub use restore::Restorer;
@@ -60,6 +63,7 @@ const MOST_FAILED_LISTINGS: u32 = 3;
 pub struct Alarms {
     damaged: Mutex<BTreeSet<ShardId>>,
     bell: Notify,
+    losses: Losses,
 }
 
 impl Alarms {
@@ -68,6 +72,7 @@ impl Alarms {
         if self.damaged.lock().insert(shard) {
             self.bell.notify_one();
         }
+        self.losses.suspect([shard]);
     }
 }
 
@@ -97,29 +102,25 @@ fn listed(holdings: &Holdings) -> impl Iterator<Item = ShardId> {
 pub struct Replicator {
     local: LocalNode,
     alarms: Arc<Alarms>,
+    /// One for each disk, which is held while that is tested.
+    disk_turns: Arc<[tokio::sync::Mutex<()>]>,
 }
 
 impl Replicator {
     /// Starts its background loops. The store raises `alarms`.
     pub(crate) fn start(local: LocalNode, alarms: Arc<Alarms>) -> Self {
-        let replicator = Self { local, alarms };
+        let disk_turns = (0..local.workers().disks()).map(|_| <_>::default()).collect();
+        let replicator = Self { local, alarms, disk_turns };
+        tokio::spawn(replicator.clone().report_losses_forever());
+        tokio::spawn(replicator.clone().answer_roll_calls(replicator.local.catalog.roll_calls()));
         tokio::spawn(replicator.clone().give_inventories());
         tokio::spawn(replicator.clone().reconcile_forever());
         tokio::spawn(replicator.clone().scrub());
         if replicator.local.workers().disks() > 1 {
-            tokio::spawn(replicator.clone().check_disks());
+            tokio::spawn(replicator.clone().watch_disks());
             tokio::spawn(replicator.clone().merge_strays());
         }
         replicator
-    }
-
-    async fn check_disks(self) {
-        loop {
-            sleep(BETWEEN_DISK_CHECKS).await;
-            let store = self.local.store.clone();
-            self.local.workers().io(move || store.check_disks()).await;
-            self.local.catalog.measure_disks().await;
-        }
     }
 
     async fn merge_strays(self) {
@@ -285,13 +286,12 @@ impl Replicator {
             |shard: &ShardId| state.suspect.contains(shard) || !present.contains(shard);
         let settled = holdings.sets.iter().filter(|set| set.replica_state == ReplicaState::Settled);
         let hurt: Vec<_> = settled
-            .filter_map(|set| set.shards.iter().map(|(shard, _)| *shard).rfind(is_lacking))
+            .filter_map(|set| {
+                Some((set, set.shards.iter().map(|(shard, _)| *shard).rfind(is_lacking)?))
+            })
             .collect();
-        for &shard in &hurt {
-            tracing::warn!(?shard, "found damage, and will repair it");
-            self.local.platform.host.reached("repair.before_damaged");
-            self.local.catalog.damaged(shard).await?;
-            self.local.lifetime.add(Counter::DamagedShards, 1);
+        for &(set, shard) in &hurt {
+            self.report_loss(set, shard).await?;
         }
         self.alarms.damaged.lock().retain(|shard| !damaged.contains(shard));
 

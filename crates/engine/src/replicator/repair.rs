@@ -1,14 +1,14 @@
 //! Copying the shards that this node lacks, for repair and for moves.
 //!
-//! They form one queue: the most endangered set first, and in each set the oldest version first.
-//! Bricks start in that order, as fast as a budget of bytes allows.
+//! They form one queue: the most endangered set first, and in each set the oldest version first, except
+//! that shards which have failed go last. Bricks start in that order, as fast as a budget of bytes allows.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::ready, stream};
 use halocline_catalog::{HeldSet, ReplicaSetId, ReplicaState};
 use halocline_core::{Digest, Error, ErrorKind, Result, ShardId, Stripe, ensure};
-use halocline_store::{Entry, Manifest};
+use halocline_store::{Entry, Manifest, Store};
 use tokio::{
     sync::{Mutex, MutexGuard},
     time::Instant,
@@ -80,9 +80,9 @@ impl Replicator {
             })
             .collect();
         state.setbacks.keep(&filling);
-        // Sets whose holders are gone must not use up the time of the others.
-        filling.sort_by_key(|set| (state.setbacks.may_be_lost(set), set.safe_copies));
-        let due = Vec::from_iter(filling.iter().copied().filter(|set| state.setbacks.is_due(set)));
+        filling.sort_by_key(|set| state.setbacks.rank(set));
+        let mut due = filling.clone();
+        due.retain(|set| state.setbacks.is_due(set, &state.whole));
         let (began, mut filled, mut should_pass_on) = (Instant::now(), Vec::new(), false);
         let outcomes = self.fill(&due, state).await;
         let mut left = if due.len() < filling.len() { Left::Setbacks } else { Left::Nothing };
@@ -99,10 +99,13 @@ impl Replicator {
                 None => {}
             }
             match set.shards.iter().all(|(shard, _)| state.whole.contains(shard)) {
-                true => filled.push((set.id, set.epoch)),
+                true => filled.push(set),
                 false if set.replica_state == ReplicaState::Filling => left = Left::Repairs,
                 false => left = left.max(Left::Moves),
             }
+        }
+        if !filled.is_empty() && !self.keep_unharmed(&mut filled).await? {
+            left = Left::Repairs;
         }
         let (has_filled, is_all_filled) = (!filled.is_empty(), filled.len() == filling.len());
         if is_all_filled {
@@ -110,13 +113,30 @@ impl Replicator {
         }
         if has_filled {
             self.local.platform.host.reached("repair.before_filled");
-            self.local.catalog.filled(filled).await?;
+            let sets = filled.iter().map(|set| (set.id, set.epoch)).collect();
+            let vouched = self.local.catalog.filled(sets).await;
+            // An alarm that came meanwhile may have been passed over, since its set was not yet settled.
+            self.alarms.losses.suspect(self.alarms.damaged.lock().clone());
+            vouched?;
         }
         // Only now, or the leader would also move the sets that needed no more than a check.
         if should_pass_on || (has_filled && is_all_filled) {
             self.local.catalog.report_failure_to_fill(should_pass_on);
         }
         Ok(left)
+    }
+
+    /// Leaves out the sets that have lost anything since their shards were seen whole, since other nodes
+    /// will delete their copies on this one's word. False if there are any.
+    async fn keep_unharmed(&self, sets: &mut Vec<&HeldSet>) -> Result<bool> {
+        self.check_disks_in_use().await;
+        let list = |store: &Store| store.spread_damage().and_then(|()| store.shards());
+        let (present, count) = (self.local.store.blocking(list).await?, sets.len());
+        let alarms = self.alarms.damaged.lock();
+        sets.retain(|set| {
+            set.shards.iter().all(|(shard, _)| present.contains(shard) && !alarms.contains(shard))
+        });
+        Ok(sets.len() == count)
     }
 
     /// Works through the queue for one slice of time. It gives the sets that it reached, each with
@@ -126,7 +146,8 @@ impl Replicator {
         sets: &[&HeldSet],
         state: &mut RepairState,
     ) -> BTreeMap<ReplicaSetId, Option<Error>> {
-        let (RepairState { whole, suspect, restorers, .. }, account) = (state, errand(REPAIR_USER));
+        let RepairState { whole, suspect, restorers, setbacks, .. } = state;
+        let account = errand(REPAIR_USER);
         let queue = Queue {
             replicator: self,
             restorers: restorers.get_or_insert_with(|| Restorers {
@@ -143,6 +164,7 @@ impl Replicator {
             let is_lacking = |&place: &usize| !whole.contains(&set.shards[place].0);
             places.extend((0..set.shards.len()).filter(is_lacking).map(|place| (rank, place)));
         }
+        places.sort_by_key(|&(rank, place)| (rank, setbacks.failed_at(sets[rank].shards[place].0)));
         let look_up = |(rank, place): (usize, usize)| {
             let HeldSet { id, others, shards, sizes, is_striped, .. } = sets[rank];
             let ((shard, hash), bytes) = (shards[place], sizes[place]);
@@ -175,7 +197,10 @@ impl Replicator {
                     suspect.remove(&shard);
                     whole.insert(shard);
                 }
-                Err(error) => *failure = worse(failure.take(), error),
+                Err(error) => {
+                    setbacks.note_shard(shard);
+                    *failure = worse(failure.take(), error);
+                }
             }
         }
         outcomes
@@ -220,7 +245,7 @@ impl Queue<'_> {
     }
 
     async fn repair(&self, head: Head<'_>, lacking: &Lacking, manifest: &Manifest) -> Result<()> {
-        let (Replicator { local, alarms }, shard) = (self.replicator, lacking.shard);
+        let (Replicator { local, alarms, .. }, shard) = (self.replicator, lacking.shard);
         let entries = Vec::from_iter(manifest.0.values().copied());
         // Versions share files only on one disk, and the earlier may still be on its way.
         let mut keys = entries.iter().map(|entry| entry.key.lineage_key);

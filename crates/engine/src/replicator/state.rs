@@ -18,8 +18,8 @@ pub struct RepairState {
     pub uncommitted: BTreeSet<ShardId>,
     /// For each set that is being filled, its epoch and the shards that it was first seen with.
     owed: BTreeMap<(ReplicaSetId, u64), BTreeSet<ShardId>>,
-    /// The sets that were being moved here at the last pass.
-    arriving: BTreeSet<ReplicaSetId>,
+    /// The sets whose leftovers had to be read at the last pass.
+    distrusted: BTreeSet<ReplicaSetId>,
     /// They last until every set is filled.
     pub restorers: Option<Restorers>,
     pub setbacks: Setbacks,
@@ -31,12 +31,12 @@ pub struct Restorers {
 }
 
 impl RepairState {
-    /// Has every brick read that is here already when its set begins to move here. It may have rotted
-    /// while this node was away, and another node will delete a sound copy on the strength of it.
+    /// Has every brick read that is here already, in the sets that [need it](HeldSet::must_read). It may have
+    /// rotted while this node was away.
     pub fn suspect_leftovers(&mut self, sets: &[HeldSet], present: &BTreeSet<ShardId>) {
-        let before = std::mem::take(&mut self.arriving);
-        for set in sets.iter().filter(|set| set.replica_state == ReplicaState::Arriving) {
-            self.arriving.insert(set.id);
+        let before = std::mem::take(&mut self.distrusted);
+        for set in sets.iter().filter(|set| set.must_read) {
+            self.distrusted.insert(set.id);
             let is_left_over =
                 |shard: &ShardId| !before.contains(&set.id) && present.contains(shard);
             for shard in set.shards.iter().map(|(shard, _)| *shard).filter(is_left_over) {

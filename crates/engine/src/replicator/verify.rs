@@ -34,24 +34,26 @@ pub struct Verification {
 
 impl Verification {
     /// Counts a stripe, given each shard's bricks and what its nodes found sound. Each place of a row
-    /// that is not sound costs all the row's bricks one of their copies.
+    /// that is not sound on all its members costs all the row's bricks one of their copies.
     fn add_stripe(
         &mut self,
         stripe: &Stripe,
+        tripled: &[u32],
         bricks: &BTreeMap<u32, Vec<BrickId>>,
         answers: &BTreeMap<u32, Vec<Result<Vec<BrickId>>>>,
     ) {
         let (mut rows, copies) = (BTreeMap::<_, Row>::new(), Stripe::PARITIES as u64 + 1);
         for index in stripe.shards() {
+            let due = if tripled.contains(&index) { copies as usize } else { 1 };
+            let heard = || answers[&index].iter().take(due).flatten();
             for &brick in &bricks[&index] {
                 let is_member = !Stripe::is_parity(index);
                 let row =
                     rows.entry(if is_member { stripe.row_of(brick) } else { brick }).or_default();
                 let has_it = |sound: &Vec<BrickId>| sound.binary_search(&brick).is_ok();
-                match answers[&index].first() {
-                    Some(Ok(sound)) => row.damaged += u64::from(!has_it(sound)),
-                    _ => row.unreachable += 1,
-                }
+                let is_damaged = !heard().all(has_it);
+                row.damaged += u64::from(is_damaged);
+                row.unreachable += u64::from(!is_damaged && heard().count() < due);
                 let is_absent = !answers[&index].iter().flatten().any(has_it);
                 row.members += u64::from(is_member);
                 row.absent += u64::from(is_absent);
@@ -125,7 +127,10 @@ impl Replicator {
             found.copies_unreachable += bricks * (copies - sound.len()) as u64;
             found.bricks_lost += bricks - found_sound(&answers) as u64;
         }
-        located.stripes.iter().for_each(|stripe| found.add_stripe(stripe, &all, &places));
+        located
+            .stripes
+            .iter()
+            .for_each(|stripe| found.add_stripe(stripe, &located.tripled, &all, &places));
         if found.copies_damaged > 0 {
             // This fails if the version has been purged meanwhile, and so rightly deleted.
             self.local.catalog.locate(version.cells, Some(Vec::new())).await?;

@@ -3,11 +3,11 @@
 //! The catalog names each parity's manifest, which names each row, whose index has the hash of every
 //! stored tile. So nothing that is rebuilt is used unchecked.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use futures::{
-    FutureExt, StreamExt, TryStreamExt,
+    FutureExt, StreamExt, TryFutureExt, TryStreamExt,
     future::{BoxFuture, join_all, select_ok},
     stream::{self, FuturesUnordered},
 };
@@ -27,6 +27,7 @@ use super::{
     Run, Source,
     places::{Age, Places, read_index},
     relay::spawn,
+    run_length,
 };
 use crate::{
     local::{Peers, RowHead},
@@ -132,16 +133,19 @@ impl Rebuilder {
     /// The shard's manifest. The caller must check its hash.
     pub fn manifest<'a>(&'a self, source: &'a Source) -> BoxFuture<'a, Result<Manifest>> {
         Box::pin(async move {
-            let places = Places::of(&source.local, source.shard, &source.account).await?;
+            let places = &Places::of(&source.local, source.shard, &source.account).await?;
             let read_all = |parity, rows: Manifest| async move {
                 let numbers = stream::iter(Vec::from_iter(rows.0.keys().copied()));
-                let mut indexes = numbers
-                    .map(|row| read_index(parity, &rows, row))
-                    .buffered(ROWS_AT_ONCE)
-                    .boxed();
+                // Each parity may have a damaged row that the other has sound.
+                let head = |row| {
+                    read_index(parity, &rows, row)
+                        .map_ok(Arc::new)
+                        .or_else(move |_| places.head(row))
+                };
+                let mut heads = numbers.map(head).buffered(ROWS_AT_ONCE).boxed();
                 let mut manifest = Manifest::default();
-                while let Some(RowHead { index, .. }) = indexes.try_next().await? {
-                    let entry = member(&index, places.own).map(Member::entry);
+                while let Some(head) = heads.try_next().await? {
+                    let entry = member(&head.index, places.own).map(Member::entry);
                     manifest.0.extend(entry.map(|entry| (entry.key.brick, entry)));
                 }
                 Ok(manifest)
@@ -176,23 +180,40 @@ impl Rebuilder {
             let touched = contents.tiling.touching(&run.part.region);
             let positions = Vec::from_iter(run.tiles.iter().map(|&number| touched.point(number)));
             let numbers = Vec::from_iter(positions.iter().map(|it| contents.number(it)));
-            let tiles = (row.places.shards.len() * numbers.len()) as u64;
-            let bytes = tiles * row.head.contents.tiling.largest_tile();
-            let _memory = source.local.memory.rebuilds.reserve(bytes).await;
-            let mut rebuilt = row.rebuild(&numbers).await;
-            if rebuilt.is_err() {
-                let fresh = Row::find(source, brick, Age::Fresh).await?;
-                if !fresh.places.nodes().eq(row.places.nodes()) {
-                    *self.latest.lock().await = Some(fresh.clone());
-                    rebuilt = fresh.rebuild(&numbers).await;
-                }
+            // The other places send as many tiles, which may be far larger than this brick's.
+            let members = row.head.index.members.iter().flatten();
+            let length = members.map(|it| run_length(&it.contents.tiling)).min().unwrap_or(1);
+            let mut rebuilt = Vec::new();
+            for numbers in numbers.chunks(length) {
+                rebuilt.extend(self.rebuild(source, brick, &row, numbers).await?);
             }
             let whole = |(position, encoded): (&Vec<u64>, Bytes)| StoredTile {
                 region: contents.tiling.tile(position),
                 cells: EncodedCells { hash: contents.tile_hash(position), encoded },
             };
-            Ok(positions.iter().zip(rebuilt?).map(whole).collect())
+            Ok(positions.iter().zip(rebuilt).map(whole).collect())
         })
+    }
+
+    async fn rebuild(
+        &self,
+        source: &Source,
+        brick: BrickId,
+        row: &Arc<Row>,
+        numbers: &[usize],
+    ) -> Result<Vec<Bytes>> {
+        let tiles = (row.places.shards.len() * numbers.len()) as u64;
+        let bytes = tiles * row.head.contents.tiling.largest_tile();
+        let _memory = source.local.memory.rebuilds.reserve(bytes).await;
+        let rebuilt = row.rebuild(numbers).await;
+        if rebuilt.is_err() {
+            let fresh = Row::find(source, brick, Age::Fresh).await?;
+            if !fresh.places.nodes().eq(row.places.nodes()) {
+                *self.latest.lock().await = Some(fresh.clone());
+                return fresh.rebuild(numbers).await;
+            }
+        }
+        rebuilt
     }
 }
 
@@ -210,37 +231,51 @@ impl Row {
     /// Asks all the other places, and does not wait for the last unless it has to.
     async fn rebuild(self: &Arc<Self>, numbers: &[usize]) -> Result<Vec<Bytes>> {
         let Places { shards, own, .. } = &self.places;
-        let Source { local, account, .. } = &shards[*own].0;
         let mut coming = FuturesUnordered::new();
         for place in (0..shards.len()).filter(|place| place != own) {
-            coming.push(async move { (place, self.fetch(place, numbers).await) });
+            coming.push(async move { (place, self.fetch(place, numbers, false).await) });
         }
-        let mut found = vec![Pieces::new(); shards.len()];
+        let (mut found, mut checked) = (vec![Pieces::new(); shards.len()], BTreeSet::new());
         loop {
             let (place, pieces) = coming.next().await.expect("the last one ends the loop");
             found[place] = pieces.unwrap_or_default();
-            if coming.len() < Stripe::PARITIES {
-                let (row, numbers, found) = (self.clone(), numbers.to_vec(), found.clone());
-                let rebuilt =
-                    account.compute(local.workers(), move || row.decode(&numbers, &found));
-                let rebuilt = rebuilt.await;
-                if rebuilt.is_ok() || coming.is_empty() {
-                    return rebuilt;
-                }
+            if coming.len() >= Stripe::PARITIES {
+                continue;
+            }
+            let rebuilt = loop {
+                let (rebuilt, doubted) = self.decode(numbers, &found).await;
+                let Some(&place) = doubted.difference(&checked).next() else { break rebuilt };
+                // Its node thus finds the damage, and any other copy of the place is used.
+                checked.insert(place);
+                found[place] = self.fetch(place, numbers, true).await.unwrap_or_default();
+            };
+            if rebuilt.is_ok() || coming.is_empty() {
+                return rebuilt;
             }
         }
     }
 
-    fn decode(&self, numbers: &[usize], found: &[Pieces]) -> Result<Vec<Bytes>> {
-        let rebuild = |(at, &number): (usize, &usize)| {
-            let found = Vec::from_iter(found.iter().map(|pieces| pieces.get(at)?.as_deref()));
-            Ok(self.head.index.rebuild(self.places.own, number, &found)?.into())
+    /// The tiles, and the places that may have sent wrong bytes.
+    async fn decode(
+        self: &Arc<Self>,
+        numbers: &[usize],
+        found: &[Pieces],
+    ) -> (Result<Vec<Bytes>>, BTreeSet<usize>) {
+        let Source { local, account, .. } = &self.places.shards[self.places.own].0;
+        let (row, numbers, found) = (self.clone(), numbers.to_vec(), found.to_vec());
+        let decode = move || {
+            let mut doubted = BTreeSet::new();
+            let rebuild = |(at, &number): (usize, &usize)| {
+                let found = Vec::from_iter(found.iter().map(|pieces| pieces.get(at)?.as_deref()));
+                Ok(row.head.index.rebuild(row.places.own, number, &found, &mut doubted)?.into())
+            };
+            (numbers.iter().enumerate().map(rebuild).collect(), doubted)
         };
-        numbers.iter().enumerate().map(rebuild).collect()
+        account.compute(local.workers(), decode).await
     }
 
-    /// A place's tiles or sums with these numbers, unchecked.
-    async fn fetch(&self, place: usize, numbers: &[usize]) -> Result<Pieces> {
+    /// A place's tiles or sums with these numbers.
+    async fn fetch(&self, place: usize, numbers: &[usize], must_check: bool) -> Result<Pieces> {
         let (source, manifest) = &self.places.shards[place];
         let (brick, contents, first) = match self.head.index.members.get(place) {
             Some(None) => return Ok(Pieces::new()),
@@ -255,13 +290,14 @@ impl Row {
         let tiles = numbers.iter().filter(|&&it| has(it)).map(|it| (first + it) as u64).collect();
         let brick = Named::InManifest { manifest: *manifest, brick };
         let run = Run { brick, dtype: contents.dtype, part: contents.tiling.clone(), tiles };
-        let mut sent = source.read_stored(&run, false, |tiles| tiles).await?.into_iter();
+        let mut sent = source.read_stored(&run, must_check, |tiles| tiles).await?.into_iter();
         let piece = |&number: &usize| {
             let encoded = has(number).then(|| sent.next())??.cells.encoded;
             if first == 0 {
                 Some(encoded)
             } else {
-                Some(encoded.slice_ref(tile::trimmed(&encoded)?))
+                // A slot that makes no sense counts as a wrong sum.
+                Some(encoded.slice_ref(tile::trimmed(&encoded).unwrap_or_default()))
             }
         };
         Ok(numbers.iter().map(piece).collect())

@@ -33,9 +33,11 @@ impl Run {
 
     /// Its tiles, in runs of at most this length.
     pub fn split(&self, length: usize) -> Vec<Self> {
-        let shorter =
-            |tiles: &[u64]| Self { tiles: tiles.into(), part: self.part.clone(), ..*self };
-        self.tiles.chunks(length).map(shorter).collect()
+        self.tiles.chunks(length).map(|tiles| self.only(tiles)).collect()
+    }
+
+    fn only(&self, tiles: &[u64]) -> Self {
+        Self { tiles: tiles.into(), part: self.part.clone(), ..*self }
     }
 
     fn is_covered_by(&self, sent: &[StoredTile]) -> bool {
@@ -50,7 +52,7 @@ impl Source {
     /// refuse one, and may be shown one twice.
     ///
     /// If a tile is wrong, each holder in turn is asked to check its own copy and send it. A damaged
-    /// copy is thus found, and repaired.
+    /// copy is thus found, and repaired. Each tile is asked for alone, since no copy may have all sound.
     pub async fn read_checked(
         &self,
         run: &Run,
@@ -59,24 +61,50 @@ impl Source {
         let dtype = run.dtype;
         let check = move |tiles: Vec<StoredTile>| {
             let mut cells = Buffer::default();
-            let wrong = tiles.iter().find(|tile| {
-                tile.cells.unpack(dtype, &tile.region, &mut cells).is_err() || !see(tile, &cells)
-            });
-            wrong.cloned().map_or(Ok(tiles), Err)
+            let check = |tile: StoredTile| {
+                let is_sound = tile.cells.unpack(dtype, &tile.region, &mut cells).is_ok();
+                if is_sound && see(&tile, &cells) { Ok(tile) } else { Err(tile) }
+            };
+            Vec::from_iter(tiles.into_iter().map(check))
         };
-        if let Ok(tiles) = self.read_stored(run, false, check.clone()).await? {
-            return Ok(tiles);
+        let mut tiles = Vec::with_capacity(run.tiles.len());
+        let checked = self.read_stored(run, false, check.clone()).await?;
+        for (tile, &number) in checked.into_iter().zip(&run.tiles) {
+            tiles.push(match tile {
+                Ok(tile) => tile,
+                Err(_) => Box::pin(self.read_again(&run.only(&[number]), check.clone())).await?,
+            });
         }
+        Ok(tiles)
+    }
+
+    async fn read_again(
+        &self,
+        tile: &Run,
+        check: impl FnOnce(Vec<StoredTile>) -> Vec<Result<StoredTile, StoredTile>>
+        + Clone
+        + Send
+        + 'static,
+    ) -> Result<StoredTile> {
         for turn in 0..self.peers.len().max(1) {
-            match self.starting_at(turn).read_stored(run, true, check.clone()).await? {
-                Ok(tiles) => return Ok(tiles),
+            match self.starting_at(turn).read_stored(tile, true, check.clone()).await?.remove(0) {
+                Ok(sound) => return Ok(sound),
                 Err(wrong) => {
                     let (catalog, peers) = (self.local.catalog.clone(), self.local.peers.clone());
-                    Box::pin(Witnesses::new(catalog, peers).check_decoding(dtype, wrong)).await;
+                    Witnesses::new(catalog, peers).check_decoding(tile.dtype, wrong).await;
                 }
             }
         }
         Err(error!(Corrupt, "a tile failed its checksum"))
+    }
+
+    /// Has every holder check its copy of a run, and so find any damage in it.
+    pub async fn check_copies(&self, run: &Run) {
+        for holder in self.holders().into_iter().filter(|it| self.local.catalog.hears(it.id)) {
+            let is_held = holder == *self.local.me();
+            let alone = Self::new(&self.local, self.shard, &[holder], &self.account).held(is_held);
+            drop(alone.read_stored(run, true, drop).await);
+        }
     }
 
     /// Gives a run's tiles to `take`, on a core. Whoever decodes them must check their hashes, even

@@ -218,3 +218,17 @@ async fn voters_with_damaged_catalogs_catch_up() {
     lab.erase(&[2, 3]).await;
     assert_eq!(lab.compute(&heat, &smooth(1), "heat").await.info.version, 2);
 }
+
+/// This is how a client asks again once it has been sent a damaged tile.
+#[tokio::test]
+async fn a_checked_read_has_damage_repaired_in_whichever_copy_it_is() {
+    let lab = Lab::start("--nodes 5").await;
+    lab.put("sea", sea(1)).await;
+    let holders = Vec::from_iter((0..5).filter(|&node| !lab.files(node).is_empty()));
+    let files = lab.files(holders[0]).into_iter();
+    let originals = Vec::from_iter(files.map(|path| (path.clone(), fs::read(path).unwrap())));
+    originals.iter().for_each(|(path, _)| flip_a_bit(path));
+    let read = lab.bare_request(holders[1], "/v1/arrays/sea/cells?version=1&check=true");
+    assert_eq!(read.bearer_auth(&lab.cluster.token).send().await.unwrap().status(), 200);
+    wait_until_restored(&originals).await;
+}

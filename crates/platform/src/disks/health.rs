@@ -38,7 +38,9 @@ fn test(disk: &dyn Disk) -> io::Result<()> {
 impl Disks {
     /// Starts to use the disks that work. Where two have a folder, one that was in use to the last keeps it.
     pub(super) fn admit_all(&self) {
-        let mut tested = self.test_all();
+        let disks = Vec::from_iter(self.opened());
+        let results = each(self.together, &disks, |disk| self.test_one(disk));
+        let mut tested = Vec::from_iter(disks.into_iter().zip(results));
         tested.sort_by_key(|((number, _), _)| !self.mirror.was_current(*number));
         for (disk, result) in tested {
             if let Err(cause) = result.and_then(|()| self.admit(&disk)) {
@@ -48,46 +50,38 @@ impl Disks {
     }
 
     /// See [`Disk::check`].
-    pub(super) fn check_all(&self) -> Vec<String> {
-        let (tested, mut changed) = (self.test_all(), Vec::new());
+    pub(super) fn check_one(&self, number: usize) -> Vec<String> {
+        let Some(disk) = self.opened().find(|it| it.0 == number) else { return Vec::new() };
+        let result = self.test_one(&disk);
+        let mut all = self.health.lock();
+        let health = &mut all[number];
+        health.passes = if result.is_ok() { health.passes % PASSES + 1 } else { 0 };
+        let (is_due, is_out) = (health.passes == PASSES, health.fault.is_some());
+        drop(all);
         // If all fail, the fault is the node's, and it counts as silent until they work again.
-        let has_sound_disk = |(it, result): &(Numbered, io::Result<()>)| {
-            result.is_ok() && self.health.lock()[it.0].fault.is_none()
-        };
-        let may_leave_out = tested.iter().any(has_sound_disk);
-        for (disk, result) in tested {
-            let (mut all, number) = (self.health.lock(), disk.0);
-            let health = &mut all[number];
-            health.passes = if result.is_ok() { health.passes % PASSES + 1 } else { 0 };
-            let (is_due, is_out) = (health.passes == PASSES, health.fault.is_some());
-            drop(all);
-            match result {
-                Ok(()) if is_due && is_out => match self.admit(&disk) {
-                    Ok(names) => changed.extend(names),
-                    Err(cause) => changed.extend(self.note_fault(number, &cause)),
-                },
-                Ok(()) if is_due => drop(self.mirror.catch_up(&disk)),
-                Err(cause) if !is_out && may_leave_out && self.mirror.leave_out(number) => {
-                    changed.extend(self.note_fault(number, &cause));
-                }
-                _ => {}
+        let has_sound_disk =
+            || self.in_use().iter().any(|other| other.0 != number && self.test_one(other).is_ok());
+        match result {
+            Ok(()) if is_due && is_out => {
+                return self.admit(&disk).unwrap_or_else(|cause| self.note_fault(number, &cause));
             }
+            Ok(()) if is_due => drop(self.mirror.catch_up(&disk)),
+            Err(cause) if !is_out && has_sound_disk() && self.mirror.leave_out(number) => {
+                return self.note_fault(number, &cause);
+            }
+            _ => {}
         }
-        changed
+        Vec::new()
     }
 
-    fn test_all(&self) -> Vec<(Numbered, io::Result<()>)> {
-        let disks = Vec::from_iter(self.opened());
-        let results = each(self.together, &disks, |(number, disk)| {
-            test(&**disk)?;
-            // A listing is dear, so it is tested only after one has failed.
-            if self.health.lock()[*number].cannot_list {
-                disk.list(SHARDS_FOLDER)?;
-                self.health.lock()[*number].cannot_list = false;
-            }
-            Ok(())
-        });
-        disks.into_iter().zip(results).collect()
+    fn test_one(&self, (number, disk): &Numbered) -> io::Result<()> {
+        test(&**disk)?;
+        // A listing is dear, so it is tested only after one has failed.
+        if self.health.lock()[*number].cannot_list {
+            disk.list(SHARDS_FOLDER)?;
+            self.health.lock()[*number].cannot_list = false;
+        }
+        Ok(())
     }
 
     /// Leaves a disk out, and gives the folders that have gone with it.

@@ -197,8 +197,8 @@ impl Disk for Disks {
         }
     }
 
-    fn check(&self) -> Vec<String> {
-        self.check_all()
+    fn check(&self, number: usize) -> Vec<String> {
+        self.check_one(number)
     }
 
     fn strays(&self) -> Vec<Stray> {

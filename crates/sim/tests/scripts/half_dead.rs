@@ -4,6 +4,7 @@ mod catalog_files;
 mod moves;
 mod receipts;
 mod repairs;
+mod vouching;
 mod writers;
 
 use std::time::Duration;

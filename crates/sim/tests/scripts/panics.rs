@@ -1,11 +1,11 @@
-//! A bug that every node meets at the same step of a job.
+//! A bug that every node meets at the same step of a job, or every leader in its plans.
 
 use fastrand::Rng;
-use halocline_catalog::JobState;
+use halocline_catalog::{DesiredState, JobState};
 use halocline_core::{ErrorKind, panics};
 use halocline_sim::{Client, Cluster, Setup, repaired};
 
-use crate::{SECOND, chain, committed, derive, noise, on_reached};
+use crate::{SECOND, chain, committed, derive, noise, on_reached, play, voters};
 
 #[test]
 fn a_panic_fails_its_job_and_stops_no_node() {
@@ -37,4 +37,19 @@ fn a_panic_fails_its_job_and_stops_no_node() {
             derive(client, &source, &chain()).await;
         });
     }
+}
+
+#[test]
+fn a_panic_in_planning_moves_costs_only_its_round() {
+    let cluster = Cluster::new(Setup::new(0));
+    play(&cluster, async |client, _| {
+        let seated = voters(&cluster).await;
+        let plain = (0..7).find(|node| !seated.contains(node)).unwrap();
+        on_reached(&cluster, |_, step| assert!(step != "catalog.planned", "a bug in planning"));
+        assert!(client.set_desired_state(plain, DesiredState::Drain).await);
+        cluster.sleep(5 * SECOND).await;
+        on_reached(&cluster, |_, _| {});
+        assert!(panics::take_count() > 1);
+        assert_eq!(voters(&cluster).await, seated);
+    });
 }

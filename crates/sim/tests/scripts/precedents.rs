@@ -247,6 +247,8 @@ fn a_dissolved_stripe_is_folded_afresh_while_its_holders_link() {
         let culprit = spoil_once(&cluster, "parity", 3);
         let (first, _) = derive(client, &source, &cumsum()).await;
         assert!(culprit().is_some());
+        // The count below takes the copies to be where they were when the second job ran.
+        settled(client).await;
         let (second, job, tiles) = counted(client, &source, &cumsum()).await;
         assert_eq!(job.stats.counts["chunks_reused"], second.schema.chunk_count());
         let kept = locate(&cluster, &first).await.stripes.len();

@@ -6,6 +6,7 @@ use halocline_catalog::{JobState, Status, Version};
 use halocline_core::{ErrorKind, StageId};
 use halocline_engine::Verification;
 use halocline_platform::sim::{Machine, NetFaults};
+use halocline_reference::Array;
 use halocline_sim::{Client, Cluster, Setup, repaired, settled};
 use serde_json::{Value, json};
 
@@ -348,5 +349,27 @@ fn a_version_that_is_purged_while_it_is_verified_is_gone_and_not_damaged() {
             cluster.pause(asker, false);
         };
         assert_eq!(tokio::join!(verifying, purging).0.unwrap_err().kind, ErrorKind::Gone);
+    });
+}
+
+#[test]
+fn a_read_takes_each_tile_from_a_copy_that_has_it_sound() {
+    let mut setup = Setup::new(0);
+    (setup.settings.brick_bytes, setup.settings.compress) = (Some(8 << 20), false);
+    let cluster = Cluster::new(setup);
+    play(&cluster, async |client, _| {
+        let (shape, cells) = ([96 << 16], vec![1; 96 << 16]);
+        let array = Array::from_bytes(&["time"], "int8", &shape, &shape, cells).unwrap();
+        let (version, _) = committed(client, client.upload("c", array).await).await;
+        let all = cluster.machines.iter().flat_map(|it| bricks(it, version.cells));
+        let path = all.min().unwrap();
+        let copies = cluster.machines.iter().filter(|it| bricks(it, version.cells).contains(&path));
+        for (tile, machine) in (0..).zip(copies) {
+            machine.drive().flip_bit(&path, (tile << 16) + 30_000).unwrap();
+        }
+        let read = async move |it: halocline_engine::Engine| {
+            it.reader().read("me", &version, &version.schema.region).await
+        };
+        assert!(cluster.ask(0, read).await.unwrap() == vec![1; 96 << 16]);
     });
 }

@@ -196,12 +196,14 @@ fn a_reader_or_a_referee_may_be_lost_at_any_step() {
         let cluster = Cluster::new(slow_disks(Sharing::Always));
         play(&cluster, async |client, _| {
             let (source, count) = (upload(client).await, Arc::new(AtomicUsize::new(0)));
+            // Claims are few, and how few is a matter of timing.
+            let nth = if fatal == "stretch.claimed" { 5 } else { 20 };
             let sent_since = Arc::new(AtomicUsize::new(0));
             let (net, counter, sent) = (cluster.net.clone(), count.clone(), sent_since.clone());
             on_reached(&cluster, move |machine, step| {
-                if step == fatal && counter.fetch_add(1, Relaxed) == 20 {
+                if step == fatal && counter.fetch_add(1, Relaxed) == nth {
                     lose(&net, machine);
-                } else if step == "stretch.before_send" && counter.load(Relaxed) > 20 {
+                } else if step == "stretch.before_send" && counter.load(Relaxed) > nth {
                     sent.fetch_add(1, Relaxed);
                 }
             });

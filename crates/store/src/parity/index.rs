@@ -1,5 +1,7 @@
 //! A row's index, and rebuilding a tile from the other places.
 
+use std::collections::BTreeSet;
+
 use halocline_core::{Digest, Result, error};
 use halocline_kernels::tile;
 use serde::{Deserialize, Serialize};
@@ -91,12 +93,14 @@ impl RowIndex {
     /// Rebuilds the stored tile with this number at the data place `wanted`, and checks it.
     ///
     /// `found` has, by place, what could be had of that number: a member's stored tile, or a parity's
-    /// sum with or without its padding. Besides the wanted one, any one may be missing or wrong.
+    /// sum with or without its padding. Besides the wanted one, any one may be missing or wrong. The
+    /// places that are or may be wrong are added to `doubted`.
     pub fn rebuild(
         &self,
         wanted: usize,
         number: usize,
         found: &[Option<&[u8]>],
+        doubted: &mut BTreeSet<usize>,
     ) -> Result<Vec<u8>> {
         let members = self.members.len();
         assert_eq!(found.len(), members + 2, "each place is listed");
@@ -109,15 +113,18 @@ impl RowIndex {
             None => found,
         };
         let sound: Vec<_> = found.iter().enumerate().map(sound).collect();
+        doubted.extend((0..members).filter(|&it| found[it].is_some() && sound[it].is_none()));
         let rebuild_without = |without| {
             let mut tile = vec![0; form.len];
             for (place, weight) in recipe(members, wanted, without) {
                 let bytes = sound[place]?;
                 add(&mut tile, weight, &bytes[..bytes.len().min(form.len)]);
             }
-            (StoredForm::of(&tile) == form).then_some(tile)
+            // Only the result can show that a parity is wrong.
+            let is_right = StoredForm::of(&tile) == form;
+            doubted.extend((members..found.len()).filter(|&it| !is_right && found[it].is_some()));
+            is_right.then_some(tile)
         };
-        // Only the result can show that a parity is wrong.
         let missing = (0..members).find(|&place| place != wanted && sound[place].is_none());
         let tile = missing.into_iter().chain([members + 1, members]).find_map(rebuild_without);
         tile.ok_or_else(|| error!(Unavailable, "too few places of a stripe have a sound tile"))

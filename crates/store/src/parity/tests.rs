@@ -91,10 +91,14 @@ async fn every_tile_is_rebuilt_with_any_other_place_lost_or_wrong() {
             {
                 let mut found = found.clone();
                 found[other] = instead;
-                assert_eq!(index.rebuild(wanted, number, &found).as_ref(), Ok(tile));
+                let doubted = &mut [].into();
+                assert_eq!(index.rebuild(wanted, number, &found, doubted).as_ref(), Ok(tile));
+                let is_used = other == 8 || index.form(other, number).is_some();
+                assert!(instead.is_some() || doubted.is_empty());
+                assert!(instead.is_none() || !is_used || doubted.contains(&other));
             }
             found[8..].fill(Some(&[9; 99]));
-            assert!(index.rebuild(wanted, number, &found).is_err());
+            assert!(index.rebuild(wanted, number, &found, &mut [].into()).is_err());
         }
     }
 }

@@ -30,7 +30,7 @@ fn leave_free(drive: &Drive, bytes: u64) {
 
 fn set_away(store: &Store, drive: &Drive, is_away: bool) {
     drive.set_broken(is_away);
-    (0..10).for_each(|_| store.check_disks());
+    (0..20).for_each(|turn| store.check_disk(turn % 2));
 }
 
 #[tokio::test]

@@ -5,18 +5,15 @@ use std::collections::VecDeque;
 use halocline_core::{NodeId, ShardId};
 
 use super::{CHOICES, Planner, Queue, Step};
-use crate::{ReplicaSetId, timeouts};
+use crate::ReplicaSetId;
 
 const FAR_SHORT: f64 = 0.8;
 
 impl Planner<'_> {
     /// Lets the new nodes take turns at taking over replicas, until no move to them is worth
     /// making.
-    pub fn grow(&mut self, clock_ms: u64) {
+    pub fn grow(&mut self) {
         let state = self.state;
-        if state.growing.values().any(|since_ms| clock_ms < since_ms + timeouts::GROW_AFTER_MS) {
-            return;
-        }
         let mut waiting: Vec<_> = state.growing.keys().copied().collect();
         waiting.sort_by_key(|node| state.nodes[node].bytes);
         let (mut waiting, mut choices) = (VecDeque::from(waiting), 0);

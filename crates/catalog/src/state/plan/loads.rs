@@ -125,9 +125,9 @@ impl Loads {
         (gain > least && self.fullness(to)(0, parts[0].1 / 2.0) < 1.0).then_some(gain)
     }
 
-    /// All that a staying node has.
+    /// All that a node has. One that is not staying counts as the fullest.
     pub fn bytes(&self, node: NodeId) -> f64 {
-        self.nodes[&node].loads[0]
+        self.nodes.get(&node).map_or(f64::MAX, |it| it.loads[0])
     }
 
     pub fn measures(&self) -> usize {

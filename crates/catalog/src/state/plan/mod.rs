@@ -1,5 +1,5 @@
 //! Deciding which node copies which replica set next. Repair comes first, and then drains,
-//! temporary sets, crowded racks and new nodes.
+//! temporary sets, crowded racks, stripes that fit again, and new nodes.
 //!
 //! Data moves only for those reasons, or off a node that cannot repair it. An uneven load
 //! alone moves nothing, so no job can make a cluster move data without end. Each round is planned
@@ -9,6 +9,7 @@
 mod grow;
 mod loads;
 mod sizes;
+mod stripes;
 
 use std::{
     cmp::Reverse,
@@ -22,7 +23,7 @@ pub(super) use loads::share;
 use sizes::Sizes;
 
 use super::{State, Step, sets::ReplicaSetRecord};
-use crate::{Racks, ReplicaSetId, ReplicaState};
+use crate::{Racks, ReplicaSetId, ReplicaState, timeouts};
 
 /// How often one round may look over every node, for each kind of work.
 const CHOICES: usize = 256;
@@ -82,7 +83,8 @@ impl State {
         let racks = &self.racks();
         let is_still =
             self.unsettled.is_empty() && self.draining.is_empty() && self.growing.is_empty();
-        if is_still && self.crowded(racks).next().is_none() {
+        let has_tripled = || self.sets.values().any(|set| set.is_tripled);
+        if is_still && !has_tripled() && self.crowded(racks).next().is_none() {
             return Vec::new();
         }
         let disks: Vec<_> = live.collect();
@@ -102,7 +104,11 @@ impl State {
         planner.drain();
         planner.move_temporary_sets();
         planner.separate();
-        planner.grow(clock_ms);
+        // Nodes that join together share out the work.
+        if self.growing.values().all(|since_ms| clock_ms >= since_ms + timeouts::GROW_AFTER_MS) {
+            planner.take_copies_back(clock_ms);
+            planner.grow();
+        }
         planner.steps
     }
 }
@@ -125,9 +131,15 @@ impl<'a> Planner<'a> {
             }
             let is_unfit = |node| {
                 self.state.draining.contains(&node)
+                    || self.state.is_reserved(node)
                     || self.queues.get(&node).is_some_and(|queue| queue.room == 0)
             };
-            if set.with(ReplicaState::Arriving).any(is_unfit) {
+            // The racks may have changed since it began.
+            let is_harmful = |node| {
+                set.with(ReplicaState::Settled).any(|it| Some(it) == set.leaving)
+                    && self.state.would_expose(set, node, self.fellows(id, set.leaving), self.racks)
+            };
+            if set.with(ReplicaState::Arriving).any(|node| is_unfit(node) || is_harmful(node)) {
                 self.steps.push(Step::Abandon { set: id, epoch: set.epoch });
             } else if self.state.needs_review(set) {
                 self.steps.push(Step::Review(id));
@@ -158,6 +170,11 @@ impl<'a> Planner<'a> {
                 let is_strange = (!set.replicas.contains_key(&node), !target.contains(&node));
                 Some((is_poor, crowds, is_strange, queue.bytes, senders.contains(&node)))
             });
+            let is_fit =
+                |to| takes(state, to, &self.queues[&to], set) && !self.crowds(id, None, to);
+            if !to.is_some_and(is_fit) && self.give_copies(id) {
+                continue;
+            }
             if let Some(to) = to {
                 self.assign(id, None, to);
             } else if state.needs_tripling(id) {
@@ -167,7 +184,8 @@ impl<'a> Planner<'a> {
     }
 
     /// Moves the place of each member that cannot fill it to a node that can, or else gives it back
-    /// to a former member. The member's good bricks stay readable until the set is repaired.
+    /// to a former member, or gives it copies. The member's good bricks stay readable until the set is
+    /// repaired.
     fn repair_elsewhere(&mut self, cannot_fill: impl Fn(NodeId) -> bool) {
         let state = self.state;
         let stuck =
@@ -187,7 +205,7 @@ impl<'a> Planner<'a> {
                 (None, Some(to)) => {
                     self.steps.push(Step::Reinstate { set: id, epoch: set.epoch, from, to });
                 }
-                (None, None) => {}
+                (None, None) => drop(self.give_copies(id)),
             }
         }
     }
@@ -210,8 +228,8 @@ impl<'a> Planner<'a> {
                     takes(state, node, queue, set).then_some(crowds)
                 })
             });
-            if let Some(to) = to {
-                self.try_move(id, from, to);
+            if !to.is_some_and(|to| self.try_move(id, from, to)) {
+                self.give_copies_if_stuck(id, from);
             }
         }
     }
@@ -227,26 +245,30 @@ impl<'a> Planner<'a> {
     }
 
     /// Moves one member of each crowded replica set, from its fullest node, to a rack that has
-    /// room.
+    /// room. A drain goes first, since it may be enough.
     fn separate(&mut self) {
         let (state, racks) = (self.state, self.racks);
-        let ready =
-            state.crowded(racks).filter(|(_, it)| it.leaving.is_none() && self.is_healthy(it));
+        let members = |set| state.kept_apart(set).flat_map(ReplicaSetRecord::members);
+        let ready = state.crowded(racks).filter(|&(_, set)| {
+            let is_draining = members(set).any(|node| state.draining.contains(&node));
+            set.leaving.is_none() && self.is_healthy(set) && !is_draining
+        });
         for (id, set) in ready.take(CHOICES).collect::<Vec<_>>() {
             // One move may be enough for all the places of a stripe.
             if set.stripe.iter().any(|place| self.gains.contains_key(place)) {
                 continue;
             }
-            let members = || state.kept_apart(set).flat_map(ReplicaSetRecord::members);
             let surplus =
-                set.members().filter(|&it| racks.crowds_set(set.is_single(), it, members()));
+                set.members().filter(|&it| racks.crowds_set(set.is_single(), it, members(set)));
             let loads = self.loads();
             let from = surplus.max_by(|&a, &b| loads.bytes(a).total_cmp(&loads.bytes(b)));
-            let to = self.cheapest(id, from, |node, queue, crowds| {
+            let Some(from) = from else { continue };
+            let to = self.cheapest(id, Some(from), |node, queue, crowds| {
                 (!crowds && takes(state, node, queue, set)).then_some(())
             });
-            if let Some((from, to)) = from.zip(to) {
-                self.try_move(id, from, to);
+            match to {
+                Some(to) => drop(self.try_move(id, from, to)),
+                None => self.give_copies_if_stuck(id, from),
             }
         }
     }
@@ -273,16 +295,18 @@ impl<'a> Planner<'a> {
         };
         let ids = set.stripe.iter().copied().filter(is_rival).chain([id]);
         let gains = ids.filter_map(|place| self.gains.get(&place)).flatten().copied();
-        let places = self.state.kept_apart(set);
-        places.flat_map(|it| it.members().chain(it.with(ReplicaState::Arriving))).chain(gains)
+        self.state.rivals(set).chain(gains)
+    }
+
+    /// Those of them that may be beside a node which takes the place that `from` has. Each place of a
+    /// stripe moves by itself, so any other move may end later than this one.
+    fn fellows(&self, id: ReplicaSetId, from: Option<NodeId>) -> impl Iterator<Item = NodeId> {
+        self.members(id).filter(move |&node| Some(node) != from)
     }
 
     /// Whether a node would be one too many for its rack, in the place that `from` has.
     fn crowds(&self, id: ReplicaSetId, from: Option<NodeId>, to: NodeId) -> bool {
-        let set = &self.state.sets[&id];
-        let leaving = || self.state.kept_apart(set).filter_map(|place| place.leaving).chain(from);
-        let staying = self.members(id).filter(|&node| leaving().all(|other| other != node));
-        self.racks.crowds_set(set.is_single(), to, staying)
+        self.racks.crowds_set(self.state.sets[&id].is_single(), to, self.fellows(id, from))
     }
 
     fn is_healthy(&self, set: &ReplicaSetRecord) -> bool {
@@ -315,10 +339,12 @@ impl<'a> Planner<'a> {
     }
 
     /// Starts a move, unless it has to wait for the replica set or for the node that is to receive
-    /// it.
+    /// it, or might leave the set less safe.
     fn try_move(&mut self, id: ReplicaSetId, from: NodeId, to: NodeId) -> bool {
         let is_free = !self.gains.contains_key(&id) && !self.queues[&to].is_full();
-        let can_start = is_free && self.state.can_move(id, from, to);
+        let can_start = is_free
+            && self.state.can_move(id, from, to)
+            && self.state.is_safe_move(id, (from, to), self.members(id), self.racks);
         if can_start {
             self.assign(id, Some(from), to);
         }

@@ -75,3 +75,14 @@ fn nodes_that_return_late_get_their_own_places_back_and_copy_no_others() {
         assert_eq!((state.settle(&[]), places(&state)), (vec![], before));
     }
 }
+
+#[test]
+fn a_move_to_a_node_is_called_off_when_that_is_reserved() {
+    let mut state = State::with_nodes(7);
+    state.create("a", &[[1, 2, 3]]);
+    state.order(3, DesiredState::Drain, &[]).unwrap();
+    let receiver = state.repairs(&[])[0].receiver().unwrap().0;
+    state.reserve_node(receiver, 9, state.roster_stamp).unwrap();
+    state.settle(&[]);
+    assert_eq!([3, receiver].map(|node| state.replica_states(node)), [[], []]);
+}

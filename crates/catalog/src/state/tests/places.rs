@@ -1,5 +1,7 @@
 //! Stripes: their commits, their margins, and who may take which place.
 
+mod copies;
+
 use std::{collections::BTreeSet, sync::Arc};
 
 use halocline_core::{ErrorKind, NodeId, Result, Stripe};
@@ -11,7 +13,7 @@ use crate::{
     tests::fixtures::{commit, committed, creation, derivation},
 };
 
-fn ids(nodes: &[u64]) -> BTreeSet<NodeId> {
+pub(super) fn ids(nodes: &[u64]) -> BTreeSet<NodeId> {
     nodes.iter().copied().map(NodeId).collect()
 }
 
@@ -28,7 +30,7 @@ impl State {
         self.conclude(&job, outcome)
     }
 
-    fn stripe(&mut self, name: &str, nodes: &[u64]) -> Version {
+    pub(super) fn stripe(&mut self, name: &str, nodes: &[u64]) -> Version {
         committed(self.try_stripe(name, nodes).unwrap())
     }
 
@@ -41,7 +43,7 @@ impl State {
         sets.iter().flat_map(|set| &set.shards).map(|(shard, _)| shard.index).collect()
     }
 
-    fn begin_drain(&mut self, node: u64) -> Result<()> {
+    pub(super) fn begin_drain(&mut self, node: u64) -> Result<()> {
         self.set_desired_state(NodeId(node), DesiredState::Drain, u64::MAX, &ids(&[]))
     }
 }

@@ -1,5 +1,7 @@
 //! Whole clusters that grow, shrink and lose nodes.
 
+mod random;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use halocline_core::{NodeId, Peer};

@@ -8,7 +8,7 @@ use super::{State, plans::cluster};
 use crate::{DesiredState, Domain};
 
 impl State {
-    fn put_in_racks(&mut self, nodes: RangeInclusive<u64>, rack: impl Fn(u64) -> u64) {
+    pub(super) fn put_in_racks(&mut self, nodes: RangeInclusive<u64>, rack: impl Fn(u64) -> u64) {
         nodes.for_each(|id| self.node_mut(NodeId(id)).info.rack = Some(rack(id).to_string()));
     }
 
@@ -115,4 +115,14 @@ fn copies_move_to_different_hosts_with_no_rack_one_or_two_and_repair_keeps_them_
         state.settle(&[]);
         assert_eq!(most(&state), 1, "{racks} racks");
     }
+}
+
+#[test]
+fn a_member_of_a_crowded_set_can_be_drained() {
+    let mut state = racked(11, 2);
+    state.add_nodes(12..=13);
+    state.put_in_racks(12..=13, |_| 2);
+    state.order(1, DesiredState::Drain, &[]).unwrap();
+    state.settle(&[]);
+    assert_eq!((state.most_copies(), state.is_needed(NodeId(1))), (1, false));
 }

@@ -139,7 +139,7 @@ fn a_list_of_members_follows_by_differences_even_past_forgotten_nodes() {
             let peer = Peer { id: NodeId(100 + state.roster_stamp), addr: "n3:1".into() };
             state.register(peer, 1, 3).unwrap();
         }
-        members.update(Roster { update: state.roster_since(members.stamp()), silent: Vec::new() });
+        members.update(Roster { update: state.roster_since(members.stamp()), silent: [].into() });
         let listed: Vec<_> = members.list().iter().map(|member| member.peer.id).collect();
         assert_eq!(listed, state.active_nodes().map(|(id, _)| id).collect::<Vec<_>>());
     }

@@ -233,6 +233,8 @@ impl History {
             Step::Relieve { job: halocline_core::JobId(1), node: one },
             Step::Reopen { job: halocline_core::JobId(1), fence: 2 },
             Step::Triple(set),
+            Step::GiveCopies { set, epoch: 0 },
+            Step::TakeCopiesBack { set, epoch: 0, keep: one },
             Step::Reinstate { set, epoch: 0, from: one, to: four },
         ]));
         self.run(change::Filled { node: six, sets: vec![(set, 2)] });

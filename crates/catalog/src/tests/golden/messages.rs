@@ -64,6 +64,7 @@ fn the_messages_of_this_protocol_have_not_changed() {
     let mut requests = vec![Request::Hello(greeting()), Request::Proxy(PIECE), Request::CallBack];
     let greet = Request::Greet { addr: peer(2).addr, greeting: greeting() };
     requests.extend([Request::Relay(LeaderRequest::Barrier), Request::ProbeRelay, greet]);
+    requests.push(Request::RollCall);
     requests.extend(messages.into_iter().map(Request::Voter));
     requests.extend(recoveries.into_iter().map(Request::Recovery));
     requests.extend(leader_requests.into_iter().map(Request::Leader));
@@ -93,7 +94,7 @@ fn membership() -> Membership {
 }
 
 fn roster(state: &State) -> Roster {
-    Roster { update: state.roster_since(8), silent: vec![NODE] }
+    Roster { update: state.roster_since(8), silent: [(NODE, Duration::from_secs(2))].into() }
 }
 
 fn greeting() -> Greeting {

@@ -5,8 +5,12 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use halocline_catalog::Status;
-use halocline_platform::{Access, sim::DiskFaults};
+use halocline_catalog::{Phase, Status};
+use halocline_engine::Engine;
+use halocline_platform::{
+    Access,
+    sim::{DiskFaults, Machine},
+};
 use halocline_sim::{Cluster, Setup, settled};
 
 use super::{assert_three_copies, plain_node, status, status_within, tolerates_two, verify};
@@ -174,5 +178,70 @@ fn repair_does_not_wait_for_the_stalled_disk_of_a_retired_node() {
         for seed in 0..60 {
             client.remove(&format!("c{seed}"), true).await;
         }
+    });
+}
+
+#[test]
+fn lost_shards_do_not_keep_later_ones_of_their_set_from_being_repaired() {
+    let cluster = Cluster::new(Setup::new(0));
+    play(&cluster, async |client, source| {
+        let mut doomed = Vec::new();
+        for _ in 0..100 {
+            doomed.push(crate::derive(client, &source, &cumsum()).await.0.cells);
+        }
+        let job = client.derive(&source, &cumsum(), "c").await.unwrap();
+        let (sound, _) = committed(client, job).await;
+        settled(client).await;
+        let copies = |machines: &[Machine]| -> usize {
+            machines.iter().map(|machine| bricks(machine, sound.cells).len()).sum()
+        };
+        let (due, (left, lost)) = (copies(&cluster.machines), cluster.machines.split_at(5));
+        lost.iter().for_each(Machine::power_cut);
+        for machine in left {
+            for path in doomed.iter().flat_map(|&cells| bricks(machine, cells)) {
+                drop(machine.drive().mount().remove_dir(path.rsplit_once('/').unwrap().0));
+            }
+        }
+        let deadline = cluster.now() + 120 * SECOND;
+        while copies(left) < due {
+            assert!(cluster.now() < deadline, "it has {} copies of {due}", copies(left));
+            cluster.sleep(SECOND).await;
+        }
+        client.remove("b", true).await;
+        (5..7).for_each(|node| cluster.boot(node));
+    });
+}
+
+#[test]
+fn a_dead_node_is_retired_although_the_leader_keeps_changing() {
+    let cluster = Cluster::new(Setup::new(0));
+    play(&cluster, async |client, _| {
+        settled(client).await;
+        let seated = voters(&cluster).await;
+        let victim = (1..7).find(|node| !seated.contains(node)).unwrap();
+        cluster.machines[victim].power_cut();
+        for _ in 0..4 {
+            cluster.sleep(cluster.setup.dead_after / 2).await;
+            cluster.boot(voters(&cluster).await[0]);
+        }
+        let dead = status(&cluster, 0).await.dead_nodes;
+        assert_eq!(Vec::from_iter(dead.iter().map(|it| cluster.node_at(&it.peer.addr))), [victim]);
+        cluster.boot(victim);
+    });
+}
+
+#[test]
+fn a_suspect_is_drained_as_soon_as_it_can_be_spared() {
+    let cluster = Cluster::new(Setup { nodes: 6, ..Setup::new(0) });
+    play(&cluster, async |_, _| {
+        cluster.machines[5].crash();
+        cluster.sleep(5 * SECOND).await;
+        let confess =
+            async |it: Engine| it.catalog().name_suspects([it.catalog().me().id].into()).await;
+        cluster.ask(4, confess).await.unwrap();
+        cluster.sleep(5 * SECOND).await;
+        assert!(status(&cluster, 0).await.nodes.iter().all(|node| node.phase == Phase::Serving));
+        cluster.boot(5);
+        status_within(&cluster, 0, 60 * SECOND, super::moves::is_drained).await;
     });
 }

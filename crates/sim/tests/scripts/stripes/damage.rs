@@ -1,16 +1,24 @@
 //! Stripes whose files have changed, and what must find that.
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
 use halocline_catalog::{DesiredState, Version};
-use halocline_core::DType;
-use halocline_engine::Striping;
+use halocline_core::{DType, TILE_CELLS};
+use halocline_engine::{Engine, Striping};
 use halocline_kernels::tile;
-use halocline_platform::{Access, sim::Machine};
+use halocline_platform::{Access, Channel, Handler, sim::Machine};
 use halocline_reference::Array;
 use halocline_sim::{Client, Cluster, Setup, decode_stripes, repaired, settled};
+use serde_json::json;
 
 use super::{boot_all, locate, striped, striping};
 use crate::{
-    SECOND, committed, play,
+    SECOND, committed, derive, play,
     rot::{bricks, verify},
 };
 
@@ -204,5 +212,112 @@ fn a_picture_is_the_same_without_two_holders() {
         assert_eq!(picture().await, Ok(healthy));
         boot_all(&cluster);
         repaired(client).await;
+    });
+}
+
+#[test]
+fn damage_that_rebuilding_meets_is_mended() {
+    for is_parity in [true, false] {
+        let cluster = compressing(1 << 20);
+        play(&cluster, async |client, _| {
+            let (_, places) = packed(client).await;
+            let rotten = &places[if is_parity { places.len() - 2 } else { 1 }];
+            let sound = read(&cluster.machines[rotten.0], &rotten.1);
+            change(&cluster, rotten, |file| file[20] ^= 0xff);
+            // The second parity answers last, so the first is tried.
+            let late = &cluster.machines[places.last().unwrap().0];
+            late.set_stalled(true);
+            cluster.machines[places[0].0].crash();
+            cluster.machines[places[0].0].drive().erase();
+            boot_all(&cluster);
+            cluster.sleep(8 * SECOND).await;
+            late.set_stalled(false);
+            cluster.sleep(30 * SECOND).await;
+            assert!(read(&cluster.machines[rotten.0], &rotten.1) == sound, "parity: {is_parity}");
+        });
+    }
+}
+
+#[test]
+fn a_holder_is_repaired_although_each_parity_has_a_damaged_row() {
+    let cluster = striping();
+    play(&cluster, async |client, _| {
+        let cells = (0..512 * 8).flat_map(|cell: i64| cell.to_le_bytes()).collect();
+        let array = Array::from_bytes(&["time", "y"], "int64", &[512, 8], &[4, 8], cells).unwrap();
+        let (source, _) = committed(client, client.upload("c", array).await).await;
+        let (output, _, nodes) = striped(client, &source).await;
+        let stripe = locate(&cluster, &output).await.stripes.remove(0);
+        for (row, shard) in stripe.parities().into_iter().enumerate() {
+            let keeper = nodes[stripe.place_of(shard).unwrap()];
+            let mut rows = bricks(&cluster.machines[keeper], output.cells);
+            rows.retain(|path| path.contains(&format!(".{shard}/")));
+            change(&cluster, &(keeper, rows.remove(row)), |file| *file.last_mut().unwrap() ^= 0xff);
+        }
+        cluster.machines[nodes[0]].crash();
+        cluster.machines[nodes[0]].drive().erase();
+        boot_all(&cluster);
+        repaired(client).await;
+    });
+}
+
+/// A node that notes the size of its largest reply.
+struct Gauged(Engine, Arc<AtomicUsize>);
+
+impl Handler for Gauged {
+    fn handle(&self, channel: Channel, request: Bytes) -> BoxFuture<'static, Bytes> {
+        let largest = self.1.clone();
+        let note = move |reply: &Bytes| _ = largest.fetch_max(reply.len(), Relaxed);
+        self.0.handle(channel, request).inspect(note).boxed()
+    }
+}
+
+#[test]
+fn a_thin_brick_is_rebuilt_from_short_runs_of_the_wide_ones_in_its_row() {
+    let (mut setup, largest) = (Setup::new(0), Arc::new(AtomicUsize::new(0)));
+    (setup.settings.striping, setup.settings.compress) = (Striping::Always, false);
+    setup.settings.brick_bytes = Some(2 << 20);
+    let gauge = largest.clone();
+    let cluster = Cluster::with_handler(setup, move |it| Arc::new(Gauged(it, gauge.clone())));
+    play(&cluster, async |client, _| {
+        let (shape, cells) = ([2048, 4 * 1024 + 1], vec![1; 2048 * (4 * 1024 + 1)]);
+        let array =
+            Array::from_bytes(&["time", "y"], "int8", &shape, &[2048, 1024], cells).unwrap();
+        let (source, _) = committed(client, client.upload("c", array).await).await;
+        let (output, _) = derive(client, &source, &json!([{"op": "abs"}])).await;
+        client.remove("c", true).await;
+        let located = locate(&cluster, &output).await;
+        assert!(!located.stripes.is_empty());
+        largest.store(0, Relaxed);
+        for &member in located.stripes.iter().flat_map(|stripe| &stripe.members) {
+            let holder = cluster.node_at(&located.placement.replicas(member)[0].addr);
+            cluster.machines[holder].crash();
+            cluster.machines[holder].drive().erase();
+            boot_all(&cluster);
+            repaired(client).await;
+        }
+        assert!(largest.load(Relaxed) < 17 * TILE_CELLS as usize, "{largest:?}");
+    });
+}
+
+#[test]
+fn verify_counts_damage_in_any_copy_of_a_tripled_place() {
+    let mut setup = Setup { nodes: 8, ..Setup::new(0) };
+    setup.settings.striping = Striping::Always;
+    let cluster = Cluster::new(setup);
+    play(&cluster, async |client, source| {
+        let (output, ..) = striped(client, &source).await;
+        for machine in &cluster.machines[5..] {
+            machine.crash();
+            cluster.sleep(3 * cluster.setup.dead_after).await;
+        }
+        let located = locate(&cluster, &output).await;
+        let mut shards = located.stripes.iter().flat_map(|stripe| stripe.shards());
+        let shard = shards.find(|&it| located.placement.replicas(it).len() == 3).unwrap();
+        let node = cluster.node_at(&located.placement.replicas(shard)[2].addr);
+        let mut paths = bricks(&cluster.machines[node], output.cells).into_iter();
+        let path = paths.find(|path| path.contains(&format!(".{shard}/"))).unwrap();
+        change(&cluster, &(node, path), |file| file[9] ^= 0xff);
+        assert!(verify(&cluster, &output).await.copies_damaged > 0);
+        boot_all(&cluster);
     });
 }
