@@ -19,6 +19,9 @@ const USUAL_RATIO: Ratio = Ratio { part: 1, whole: 2 };
 /// The share of three copies that an output takes in stripes.
 const WITH_PARITY: Ratio = Ratio { part: 1, whole: 2 };
 
+/// The first [rules](crate::state::RULES) under which only the same steps make a rerun.
+const SAME_STEPS_SINCE_RULES: u32 = 4;
+
 impl Ratio {
     fn new(part: u64, whole: u64) -> Self {
         let whole = whole.max(1);
@@ -63,7 +66,7 @@ impl State {
             (cells.cells().saturating_mul(stage.dtype.size() as u64), ratios)
         };
         let stages = job.program.stages.iter().map(describe);
-        // Last night's run is likely to have made all but the newest cells, in every stage.
+        // Last night's run is likely to have made all but the newest cells, in each stage that it had.
         let made = match (&job.input, previous) {
             (input @ Input::Versions(_), Some(previous))
                 if input.reads_edited_version() && job.reuse =>
@@ -82,7 +85,33 @@ impl State {
         if let (Protect::Parity, Some(output)) = (job.protect, sizes.last_mut()) {
             *output = WITH_PARITY.times(*output);
         }
-        made.rest().times(sizes.into_iter().fold(0, u64::saturating_add))
+        let rerun = previous.filter(|_| made.part > 0);
+        let (again, new) = sizes.split_at(rerun.map_or(0, |it| self.stages_repeated(job, it)));
+        let sum = |sizes: &[u64]| sizes.iter().copied().fold(0, u64::saturating_add);
+        made.rest().times(sum(again)).saturating_add(sum(new))
+    }
+
+    /// How many of a job's first stages may be those that made a version, of which only a key and the
+    /// shapes are on record. If nothing is, all may be, and the job is held to its quota as it runs.
+    fn stages_repeated(&self, job: &Submission, previous: &Version) -> usize {
+        let all = job.program.stages.len();
+        let earlier = self.jobs.get(&previous.cells.job).map(|it| &it.submission);
+        let earlier = earlier.filter(|it| it.revival.is_none());
+        let Some(earlier) = earlier.filter(|_| self.rules >= SAME_STEPS_SINCE_RULES) else {
+            return all;
+        };
+        // The key covers the layout too, which may change as the source grows.
+        let keys = earlier.precedent_key.zip(job.precedent_key);
+        if earlier.layout == job.layout && keys.is_some_and(|(old, new)| old != new) {
+            return 0;
+        }
+        let has_only_grown = |(old, new): &(&Stage, &Stage)| {
+            let changed = old.output.0.iter().zip(&new.output.0).filter(|(old, new)| old != new);
+            old.formula().is_some()
+                && (old.dtype, old.output.rank()) == (new.dtype, new.output.rank())
+                && changed.count() <= 1
+        };
+        earlier.program.stages.iter().zip(&job.program.stages).take_while(has_only_grown).count()
     }
 }
 

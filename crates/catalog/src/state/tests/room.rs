@@ -134,6 +134,17 @@ fn an_append_and_the_job_that_follows_it_need_room_only_for_what_is_new() {
 }
 
 #[test]
+fn other_steps_on_an_appended_array_need_room_for_all_their_stages() {
+    let mut state = State::with_users();
+    let base = state.create("a", HOME);
+    state.create("b", HOME);
+    let job = state.start(edit("append", &base)).unwrap();
+    let source = committed(state.commit_sized(&job, 400, 360));
+    state.start(derivation("other steps", &source, "b")).unwrap();
+    assert_eq!(state.reserved_by("ann"), 800);
+}
+
+#[test]
 fn the_disks_room_is_promised_once_and_what_a_job_has_written_is_not_counted_twice() {
     let mut state = State::with_users();
     let source = state.create("a", HOME);
