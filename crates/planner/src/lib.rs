@@ -68,10 +68,20 @@ impl Calculation {
 /// Checks the steps, and orders only the work that their result needs. They start from the first
 /// source, and may open the others. The cluster keeps `copies` of each brick.
 pub fn plan(sources: &[Source], steps: &[Step], copies: u32) -> Result<Calculation> {
+    plan_while(sources, steps, copies, &|| true)
+}
+
+/// As [`plan`], but it gives up between two steps once nobody wants the result.
+pub fn plan_while(
+    sources: &[Source],
+    steps: &[Step],
+    copies: u32,
+    is_wanted: &dyn Fn() -> bool,
+) -> Result<Calculation> {
     check_size(steps, sources.len())?;
     let has_labels = sources.iter().all(|source| source.labels.is_some());
     assert!(has_labels || !needs_labels(steps), "these steps need their sources' labels");
-    let (graph, result) = lower::lower(sources, steps)?;
+    let (graph, result) = lower::lower(sources, steps, is_wanted)?;
     let grid = result.stored("be the result of a job")?;
     let (formulas, steps) = stages::write(&graph, &result, sources, copies)?;
     let is_shared = match sources.get(grid) {

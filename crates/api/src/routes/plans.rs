@@ -14,6 +14,7 @@ use halocline_core::{
 use halocline_engine::Reservation;
 use halocline_planner::{Calculation, Source, coord_hash};
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 use utoipa::IntoParams;
 
 use super::witness::{Pin, Task, hash_as_json};
@@ -174,9 +175,11 @@ async fn prepare_on(
         .await?;
     let sources = try_join_all(versions.iter().map(|own| source(api, own, with_labels))).await?;
     let (is_quick, copies) = (!with_labels && steps.len() <= FEW_STEPS, api.catalog().copies());
+    let (caller, _waiting) = oneshot::channel::<()>();
     let plan = move || {
         let _turns = turns;
-        let calculation = halocline_planner::plan(&sources, &steps, copies)?;
+        let calculation =
+            halocline_planner::plan_while(&sources, &steps, copies, &|| !caller.is_closed())?;
         let Calculation { formulas, output, labels, .. } = &calculation;
         let hash = Digest::of_value(&(hash_as_json(&steps), formulas, output, labels));
         Ok((Prepared { versions, steps, calculation, room, sources }, hash))

@@ -43,7 +43,11 @@ use crate::{
 };
 
 /// The graph of all the steps, and the last one's result.
-pub fn lower(sources: &[Source], steps: &[Step]) -> Result<(Graph, Value)> {
+pub fn lower(
+    sources: &[Source],
+    steps: &[Step],
+    is_wanted: &dyn Fn() -> bool,
+) -> Result<(Graph, Value)> {
     let mut graph = Graph::default();
     let read = |(place, source): (usize, &Source)| {
         let (schema, grid) = (source.schema.clone(), Some(place));
@@ -61,6 +65,7 @@ pub fn lower(sources: &[Source], steps: &[Step]) -> Result<(Graph, Value)> {
     lowering.opened.iter().for_each(|source| _ = source.labels.unshared_bytes(&mut counted));
     let (mut kept_bytes, mut moved_bytes) = (0, 0);
     for (place, step) in steps.iter().enumerate() {
+        ensure!(is_wanted(), Unavailable, "the plan's caller has gone");
         lowering.graph.step = place;
         let earlier = moves_labels(step).then(|| current.labels.clone());
         current = lowering.step(current, step)?;

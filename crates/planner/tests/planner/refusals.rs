@@ -1,5 +1,7 @@
 //! A refusal names its cause, or the limit.
 
+use std::cell::Cell;
+
 use halocline_core::{DType, ErrorKind, limits};
 use halocline_planner::Source;
 use serde_json::{Value, json};
@@ -120,4 +122,12 @@ fn limits_are_named() {
         ],
     );
     refuses(&vec![long; limits::SOURCES + 1], [(json!([]), "at most 16")]);
+}
+
+#[test]
+fn planning_stops_at_the_step_after_its_caller_has_gone() {
+    let (steps, asked) = (crate::steps(&vec![json!({"op": "abs"}); 9].into()), Cell::new(0));
+    let is_wanted = || asked.replace(asked.get() + 1) < 3;
+    assert!(halocline_planner::plan_while(&crate::sea(), &steps, 3, &is_wanted).is_err());
+    assert_eq!(asked.get(), 4);
 }
