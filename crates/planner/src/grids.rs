@@ -3,7 +3,10 @@
 //! Such a stage fetches all that it reads, and a brick holds its share of that in memory. So bricks
 //! are cut by what they take, as well as by what they hold. No layout changes a result.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem::replace,
+};
 
 use halocline_core::{
     Action, Blocks, Cut, Gather, Index, Layout, Operator, Region, Result, Schema, Stored,
@@ -14,6 +17,10 @@ use crate::graph::{Graph, Id};
 
 /// A brick is cut smaller while that makes it take less of some table, until it takes this much.
 const USUAL_TAKE: u64 = 96 << 20;
+/// The same for all its gathers together, each of which holds its own tiles.
+const USUAL_TAKES: u64 = 2 * USUAL_TAKE;
+/// The most that making the inputs of whole lines may hold. Past that they are stored first.
+const MOST_HELD: u64 = 384 << 20;
 /// The most that a brick of whole lines takes of each input, in bytes and in that input's bricks.
 const COLUMN_BYTES: u64 = 256 << 20;
 const COLUMN_BRICKS: u64 = 16;
@@ -69,25 +76,46 @@ impl Graph {
     pub fn fit_grid(&mut self, top: Id) {
         let Some(grid) = self.grids[top] else { return };
         let (mut cuts, cells) = (self.layout(grid).cuts.clone(), &self.operators[top].domain);
-        for id in self.elementwise_below(top) {
-            let Some(take) = self.take(&self.operators[id]) else { continue };
+        let takes = self.takes(&self.elementwise_below(top));
+        for take in &takes.0 {
             let mut sides = Vec::from_iter((0..cuts.len()).map(|axis| take.side(axis, cuts[axis])));
             while take.bytes(&sides) > USUAL_TAKE {
                 let halves = (0..cuts.len()).map(|axis| {
-                    let mut half = cuts[axis].halved();
-                    while half.brick >= cells.len(axis).max(2) {
-                        half = half.halved();
-                    }
+                    let half = halved(cuts[axis], cells.len(axis));
                     (axis, half, take.side(axis, half))
                 });
                 // Past the table's own tiles, halving only has more bricks fetch the same.
                 let gains = halves.filter(|&(axis, _, side)| 4 * side <= 3 * sides[axis]);
                 let Some((axis, half, side)) = gains.max_by_key(|it| sides[it.0]) else { break };
-                (cuts[axis], sides[axis]) = (Cut { tile: half.tile.min(half.brick), ..half }, side);
+                (cuts[axis], sides[axis]) = (half, side);
             }
+        }
+        if takes.0.len() > 1 {
+            takes.fit(&mut cuts, cells);
         }
         let old = self.layout(grid);
         self.sites[grid].layout = Layout::of_cuts(cuts, cells, old.time_axis, old.shard_count());
+    }
+
+    /// Whether a brick would hold too much to make these operators, in what it takes of tables and
+    /// in the tiles that wait to be used.
+    pub fn holds_too_much(&self, tops: &[Id], layout: &Layout) -> bool {
+        let below = BTreeSet::from_iter(tops.iter().flat_map(|&top| self.elementwise_below(top)));
+        let tile_bytes = |&id: &Id| {
+            let Operator { wanted, dtype, .. } = &self.operators[id];
+            let sides = layout.cuts.iter().zip(wanted.shape()).map(|(cut, len)| cut.tile.min(len));
+            sides.product::<u64>() * dtype.size() as u64
+        };
+        let (mut waiting, mut most) = (BTreeSet::from_iter(tops.iter().copied()), 0);
+        for &id in below.iter().rev() {
+            if self.is_elementwise(id) {
+                waiting.extend(&self.operators[id].inputs);
+            }
+            most = waiting.iter().map(tile_bytes).sum::<u64>().max(most);
+            waiting.remove(&id);
+        }
+        let takes = self.takes(&below);
+        takes.bytes(&takes.all_sides(&layout.cuts)).saturating_add(most) > MOST_HELD
     }
 
     /// Refuses a list of places for which one brick would hold too much.
@@ -109,6 +137,10 @@ impl Graph {
         Ok(())
     }
 
+    fn takes(&self, operators: &BTreeSet<Id>) -> Takes<'_> {
+        Takes(operators.iter().filter_map(|&id| self.take(&self.operators[id])).collect())
+    }
+
     fn take<'a>(&'a self, operator: &'a Operator) -> Option<Take<'a>> {
         let Action::Gather(Gather { table: Table::Stored(stored), indices }) = &operator.action
         else {
@@ -120,6 +152,15 @@ impl Graph {
         let tile = cuts.iter().zip(whole).map(|(cut, len)| cut.tile.min(len)).collect();
         Some(Take { indices, tile, cells: &operator.wanted, size: operator.dtype.size() as u64 })
     }
+}
+
+/// A cut with shorter bricks on an axis of this length.
+fn halved(cut: Cut, len: u64) -> Cut {
+    let mut half = cut.halved();
+    while half.brick >= len.max(2) {
+        half = half.halved();
+    }
+    Cut { tile: half.tile.min(half.brick), ..half }
 }
 
 /// Cuts for the blocks of some cells, such that a brick takes about one of the bricks of `layout`.
@@ -156,11 +197,16 @@ struct Take<'a> {
 impl Take<'_> {
     /// About the most cells that one brick takes, on those of the table's axes that follow `axis`.
     fn side(&self, axis: usize, cut: Cut) -> u64 {
+        self.sides(axis, cut).into_iter().max().expect("there is a brick")
+    }
+
+    /// The same for each brick along `axis`, or just once if all take as much.
+    fn sides(&self, axis: usize, cut: Cut) -> Vec<u64> {
         let (mut lists, mut cells) = (Vec::new(), 1);
         for (index, &tile) in self.indices.iter().zip(&self.tile) {
             match index {
                 Index::Along { axis: own, .. } if *own == axis => {
-                    return cut.brick.min(self.cells.len(axis)).next_multiple_of(tile);
+                    return vec![cut.brick.min(self.cells.len(axis)).next_multiple_of(tile)];
                 }
                 Index::Lookup { axis: own, .. } if *own == axis => {
                     lists.push((index.places(self.cells), tile));
@@ -169,19 +215,69 @@ impl Take<'_> {
                 _ => {}
             }
         }
+        let Some((places, _)) = lists.first() else { return vec![1] };
         let mut by_brick = BTreeMap::<u64, BTreeSet<[u64; limits::DIMS]>>::new();
-        for nth in 0..lists.first().map_or(0, |(places, _)| places.len()) {
+        for nth in 0..places.len() {
             let x = self.cells.0[axis].start + nth as u64;
             let tile = std::array::from_fn(|i| lists.get(i).map_or(0, |it| it.0[nth] / it.1));
             by_brick.entry(cut.bricks(&(x..x + 1)).start).or_default().insert(tile);
         }
-        cells * by_brick.values().map(BTreeSet::len).max().unwrap_or(1) as u64
+        by_brick.values().map(|tiles| cells * tiles.len() as u64).collect()
     }
 
     fn bytes(&self, sides: &[u64]) -> u64 {
         let fixed =
             self.indices.iter().zip(&self.tile).filter(|it| matches!(it.0, Index::Fixed(_)));
         fixed.map(|it| it.1).chain(sides).copied().fold(self.size, u64::saturating_mul)
+    }
+}
+
+/// The gathers of one pass.
+struct Takes<'a>(Vec<Take<'a>>);
+
+/// Each gather's [sides](Take::sides) along one axis.
+type AxisSides = Vec<Vec<u64>>;
+
+impl Takes<'_> {
+    fn sides(&self, axis: usize, cut: Cut) -> AxisSides {
+        self.0.iter().map(|take| take.sides(axis, cut)).collect()
+    }
+
+    fn all_sides(&self, cuts: &[Cut]) -> Vec<AxisSides> {
+        cuts.iter().enumerate().map(|(axis, &cut)| self.sides(axis, cut)).collect()
+    }
+
+    /// The most that they take together, of the bricks where each takes its most. The parts of a
+    /// `concat` do so in different bricks.
+    fn bytes(&self, axes: &[AxisSides]) -> u64 {
+        let largest = |sides: &[u64]| (0..sides.len()).max_by_key(|&at| sides[at]).unwrap_or(0);
+        let worst = |nth: usize| Vec::from_iter(axes.iter().map(|all| largest(&all[nth])));
+        let together = |brick: Vec<usize>| {
+            let each = self.0.iter().enumerate().map(|(nth, take)| {
+                let sides = axes.iter().zip(&brick).map(|(all, at)| all[nth][at % all[nth].len()]);
+                take.bytes(&Vec::from_iter(sides))
+            });
+            each.fold(0, u64::saturating_add)
+        };
+        let bricks = BTreeSet::from_iter((0..self.0.len()).map(worst));
+        bricks.into_iter().map(together).max().unwrap_or(0)
+    }
+
+    /// Halves bricks while they take too much, and that saves enough to be worth fetching tiles again.
+    fn fit(&self, cuts: &mut [Cut], cells: &Region) {
+        let mut axes = self.all_sides(cuts);
+        let mut bytes = self.bytes(&axes);
+        while bytes > USUAL_TAKES {
+            let halves = (0..cuts.len()).map(|axis| {
+                let half = halved(cuts[axis], cells.len(axis));
+                let whole = replace(&mut axes[axis], self.sides(axis, half));
+                (self.bytes(&axes), axis, half, replace(&mut axes[axis], whole))
+            });
+            let most = if bytes > 2 * limits::TAKEN_BYTES { bytes - 1 } else { bytes / 4 * 3 };
+            let best = halves.filter(|it| it.0 <= most).min_by_key(|it| it.0);
+            let Some((less, axis, half, sides)) = best else { break };
+            (bytes, cuts[axis], axes[axis]) = (less, half, sides);
+        }
     }
 }
 

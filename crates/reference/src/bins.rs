@@ -69,7 +69,8 @@ impl Array {
         let cells =
             |from: usize| axes[from..].iter().map(|&axis| self.shape[axis]).product::<u64>();
         let (mut from, bins) = (axes.len() - 1, new.iter().map(|dim| dim.len).product::<u64>());
-        while from > 0 && cells(from) < 64 * bins && cells(from - 1) <= 1 << 24 {
+        let longest = (3 << 24) / (keys.len() as u64 + 1).max(3);
+        while from > 0 && cells(from) < 64 * bins && cells(from - 1) <= longest {
             from -= 1;
         }
         let (mut dims, values) = (self.all_dims(), self.floats());

@@ -19,6 +19,8 @@ use crate::{
 
 /// A line is lengthened until it has this many cells for each bin, so that its totals are small.
 const CELLS_A_BIN: u64 = 64;
+/// The cells of a line and of its keys' lines, which are all held at once.
+const CELLS_WITH_KEYS: u64 = 3 * limits::LINE_CELLS;
 /// The dimension of a bin's total and its count.
 const PARTS: &str = "halocline:total and count";
 
@@ -33,7 +35,26 @@ impl Lowering<'_> {
         let binnings: Vec<_> = keys.iter().map(binning).collect::<Result<_>>()?;
         let count = binnings.iter().map(|it| it.0.count() as u64).fold(1, u64::saturating_mul);
         let axes = value.axes(dims)?;
-        let (rest, along) = axes.split_at(line_start(&value, &axes, count));
+        let longest = limits::LINE_CELLS.min(CELLS_WITH_KEYS / (keys.len() as u64 + 1));
+        let (rest, along) = axes.split_at(line_start(&value, &axes, count, longest));
+        let cells = |axes: &[usize]| -> u64 {
+            axes.iter().map(|&it| value.schema.region.len(it)).product()
+        };
+        // A shorter line leaves its totals more dimensions, for which there may be no room.
+        let has_room = value.dims().len() - along.len() + keys.len() < limits::DIMS;
+        let shortest = if has_room {
+            along
+        } else {
+            &axes[line_start(&value, &axes, count, limits::LINE_CELLS)..]
+        };
+        ensure!(
+            keys.len() < 3 || cells(shortest) <= longest,
+            Invalid,
+            "the bins would need {} cells at once, past the limit of {longest} for {} keys; use \
+             fewer keys, or select less",
+            cells(shortest),
+            keys.len()
+        );
 
         let (mut frame, mut inputs) = (value.frame(&mut self.graph), vec![value.operator]);
         let wide = types::total(value.schema.dtype);
@@ -151,11 +172,11 @@ impl Lowering<'_> {
 }
 
 /// The first of `axes` that a line spans. It depends on lengths alone, since it orders the sums.
-fn line_start(value: &Value, axes: &[usize], bins: u64) -> usize {
+fn line_start(value: &Value, axes: &[usize], bins: u64, longest: u64) -> usize {
     let cells = |from: usize| axes[from..].iter().map(|&it| value.schema.region.len(it)).product();
     let is_enough = |&from: &usize| {
         let (own, longer): (u64, u64) = (cells(from), cells(from - 1));
-        own >= CELLS_A_BIN.saturating_mul(bins) || longer > limits::LINE_CELLS
+        own >= CELLS_A_BIN.saturating_mul(bins) || longer > longest
     };
     (1..axes.len()).rfind(is_enough).unwrap_or(0)
 }

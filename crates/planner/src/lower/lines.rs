@@ -83,8 +83,7 @@ impl Lowering<'_> {
         let most = limits::DIMS;
         ensure!(both.rank() <= most, Invalid, "the result would need over {most} dimensions");
         let mut frame = Frame { graph: &mut self.graph, grid, region: with(&line) };
-        let inputs = inputs.into_iter().map(|input| frame.spread(input, &indices));
-        let inputs: Vec<_> = inputs.collect::<Result<_>>()?;
+        frame.spread_or_store(&mut inputs, &indices)?;
         let dtype = match kind {
             LineKind::Sparse | LineKind::Crossings { .. } => types::fractional(schema.dtype),
             _ => DType::Float64,
@@ -113,15 +112,10 @@ impl Lowering<'_> {
     fn store_on(&mut self, grid: usize, cells: &Region, operators: &mut [Id]) -> Result<()> {
         let same = Vec::from_iter((0..cells.rank()).map(|axis| Index::Along { axis, offset: 0 }));
         let mut frame = Frame { graph: &mut self.graph, grid: Some(grid), region: cells.clone() };
+        frame.spread_or_store(operators, &same)?;
         for operator in operators {
-            *operator = frame.spread(*operator, &same)?;
-            let fills = |id: &Id| match &frame.graph.operators[*id].action {
-                Action::Gather(gather) => gather.project(cells).cells() > cells.cells() / 16,
-                _ => false,
-            };
-            if frame.graph.elementwise_below(*operator).iter().any(fills) {
-                *operator = frame.map(Function::Cast(frame.dtype(*operator)), &[*operator])?;
-                frame.graph.endings.insert(*operator);
+            if frame.is_filled_by(*operator) {
+                *operator = frame.stored(*operator)?;
             }
         }
         Ok(())
@@ -325,6 +319,54 @@ impl Lowering<'_> {
         };
         cells.labels.keep_only(Sense::Quantity);
         Ok((levels, Argument::Array(cells)))
+    }
+}
+
+impl Frame<'_> {
+    /// Spreads operators over this box. If a brick could not hold all that they are made from, they
+    /// are first stored on their own grid.
+    fn spread_or_store(&mut self, operators: &mut [Id], indices: &[Index]) -> Result<()> {
+        let spread = operators.iter().map(|&operator| self.spread(operator, indices));
+        let spread: Vec<_> = spread.collect::<Result<_>>()?;
+        let layout = self.graph.layout(self.grid.expect("lines lie on a grid"));
+        let is_heavy = self.graph.holds_too_much(&spread, layout);
+        for (operator, mut spread) in operators.iter_mut().zip(spread) {
+            let below = self.graph.elementwise_below(spread);
+            let has_list = |&id: &Id| match &self.graph.operators[id].action {
+                Action::Gather(it) => {
+                    it.indices.iter().any(|it| matches!(it, Index::Lookup { .. }))
+                }
+                _ => false,
+            };
+            // One function of one array takes about what its stored copy would.
+            let is_composed = below.len() > 2 || below.iter().any(has_list);
+            if is_heavy && is_composed && self.is_filled_by(spread) {
+                let stored = self.stored(*operator)?;
+                spread = self.spread(stored, indices)?;
+            }
+            *operator = spread;
+        }
+        Ok(())
+    }
+
+    /// Whether an operator that has been spread is more than a small array, repeated.
+    fn is_filled_by(&self, operator: Id) -> bool {
+        let cells = &self.region;
+        let fills = |id: &Id| match &self.graph.operators[*id].action {
+            Action::Gather(gather) => gather.project(cells).cells() > cells.cells() / 16,
+            _ => false,
+        };
+        self.graph.elementwise_below(operator).iter().any(fills)
+    }
+
+    /// A copy of an operator on its own grid, which is not made anew where it is spread.
+    fn stored(&mut self, operator: Id) -> Result<Id> {
+        let (grid, region) =
+            (self.graph.grids[operator], self.graph.operators[operator].wanted.clone());
+        let mut own = Frame { graph: self.graph, grid, region };
+        let copy = own.map(Function::Cast(own.dtype(operator)), &[operator])?;
+        self.graph.endings.insert(copy);
+        Ok(copy)
     }
 }
 

@@ -1,6 +1,7 @@
 //! Stages with layouts of their own take little at a time, however large their sources are.
 
 use halocline_core::{Action, DType, Gather, Stored, TILE_CELLS, Table};
+use halocline_planner::Source;
 use serde_json::{Value, json};
 
 use crate::{array, planned};
@@ -8,13 +9,18 @@ use crate::{array, planned};
 /// A plan's stages on 40 years of hours, and the most MiB of tiles that one of its first bricks takes.
 fn stages_and_take(step: &Value) -> (usize, u64) {
     let sources = [array("sst", DType::Float32, &[("time", 350_640), ("lat", 720), ("lon", 1440)])];
-    let formulas = planned(&sources, &json!([step])).unwrap().formulas;
+    stages_and_take_on(&sources, &json!([step]))
+}
+
+fn stages_and_take_on(sources: &[Source], steps: &Value) -> (usize, u64) {
+    let formulas = planned(sources, steps).unwrap().formulas;
     let layout = |stage: usize| formulas[stage].layout.as_deref().unwrap();
     let mut most = 0;
     for (stage, formula) in formulas.iter().enumerate() {
         let (own, output) = (layout(stage), &formula.root().wanted);
         let first = own.bricks(output).next().unwrap();
         assert!(own.tiling(&own.clip(first, output).unwrap()).largest_tile() <= TILE_CELLS);
+        let mut bytes = 0;
         for operator in &formula.operators {
             let Action::Gather(gather @ Gather { table: Table::Stored(table), .. }) =
                 &operator.action
@@ -32,8 +38,9 @@ fn stages_and_take(step: &Value) -> (usize, u64) {
                     if taken.meets(&part) { taken.tiles(&table.tiling(&part)).len() } else { 0 };
                 tiles as u64 * table.tiling(&whole).largest_tile()
             });
-            most = most.max(fetched.sum::<u64>() * operator.dtype.size() as u64);
+            bytes += fetched.sum::<u64>() * operator.dtype.size() as u64;
         }
+        most = most.max(bytes);
     }
     (formulas.len(), most >> 20)
 }
@@ -60,6 +67,58 @@ fn a_brick_takes_a_bounded_part_of_a_long_archive() {
             step["op"]
         );
     }
+}
+
+#[test]
+fn joined_lists_of_points_take_a_bounded_part_together() {
+    let lengths = [("time", 101), ("depth", 31), ("lat", 181), ("lon", 199)];
+    let mut steps = Vec::new();
+    for track in 0..60 {
+        let places = |len: u64| Vec::from_iter((0..300).map(|x| (x + track) * (x + 37) % len));
+        let indices = Value::from_iter(lengths.map(|(dim, len)| (dim, places(len))));
+        steps.push(json!({"op": "open", "source": "sst", "version": 1}));
+        steps.push(json!({"op": "take", "indices": indices, "points": "obs"}));
+    }
+    let others = Vec::from_iter((0..59).map(|nth| json!({"step": 2 * nth + 1})));
+    steps.push(json!({"op": "concat", "others": others, "dim": "float"}));
+    let (_, taken) = stages_and_take_on(&[array("sst", DType::Float32, &lengths)], &steps.into());
+    assert!(taken <= 256, "{taken} MiB");
+}
+
+#[test]
+fn an_interpolated_array_is_stored_before_its_lines_are_taken() {
+    let sources = [array("sst", DType::Float32, &[("time", 5479), ("lat", 180), ("lon", 360)])];
+    let interp = |dim: &str, len: u32| {
+        let data = Vec::from_iter((1..len).step_by(4).map(|x| f64::from(x) + 0.5));
+        json!({"op": "interp", "coords": [{"name": dim, "dims": [dim], "dtype": "float64", "data": data}]})
+    };
+    let median = json!({"op": "quantile", "q": [0.5], "dims": ["time"]});
+    let steps = json!([interp("lat", 180), interp("lon", 360), median]);
+    let (_, taken) = stages_and_take_on(&sources, &steps);
+    assert!(taken <= 384, "{taken} MiB");
+}
+
+#[test]
+fn a_very_long_line_has_few_others_beside_it() {
+    let sources = [array("map", DType::Float32, &[("y", 4096), ("x", 4096)])];
+    let mut terms = vec![json!({"op": "add", "other": 1}); 24];
+    terms.extend((0..24).map(|nth| json!({"op": "subtract", "other": {"step": nth}})));
+    let key = |nth| json!({"of": {"step": nth}, "dim": format!("key{nth}"), "edges": [0, 1, 2, 3]});
+    for last in [
+        json!({"op": "quantile", "q": [0.5]}),
+        json!({"op": "bins", "fold": "mean", "keys": Vec::from_iter((0..6).map(key))}),
+    ] {
+        let steps = [&terms[..], &[last]].concat();
+        let formulas = planned(&sources, &steps.into()).unwrap().formulas;
+        let lines =
+            formulas.iter().find(|it| matches!(it.root().action, Action::Lines(_))).unwrap();
+        let layout = lines.layout.as_ref().unwrap();
+        let tiles = lines.operators.iter().map(|it| layout.tiling(&it.wanted).largest_tile());
+        assert!(tiles.sum::<u64>() <= 1 << 26);
+    }
+    terms.push(json!({"op": "bins", "fold": "mean", "keys": Vec::from_iter((0..7).map(key))}));
+    let refusal = planned(&sources, &terms.into()).unwrap_err();
+    assert!(refusal.message.contains("past the limit of 6291456 for 7 keys"), "{refusal}");
 }
 
 #[test]
