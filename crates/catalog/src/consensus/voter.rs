@@ -349,7 +349,8 @@ impl Voter {
     /// tried in a folder that an earlier release must still be able to read.
     async fn can_snapshot(&self, bytes: u64) -> bool {
         let disk = self.link.platform.disk.clone();
-        let space = self.link.platform.workers.io(move || disk.space()).await;
+        let space =
+            self.link.platform.workers.io(move || disk.space_at(crate::files::FOLDER)).await;
         self.is_taking_part()
             && self.link.config.format_mark.is_raised()
             && space.is_ok_and(|space| space.free > 2 * bytes)
