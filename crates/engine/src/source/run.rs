@@ -123,10 +123,10 @@ impl Source {
         if !self.is_held {
             return sent.await;
         }
-        let (store, account) = (self.local.store.clone(), self.account.clone());
+        let (local, account) = (self.local.clone(), self.account.clone());
         let call = self.call_for(run, must_check);
         let own =
-            workers.compute(share, move || read_tiles(&store, call, false, &account).map(take));
+            workers.compute(share, move || read_tiles(&local, call, false, &account).map(take));
         self.own_or_sent(async { self.local.catalog.unless_stalled(own).await? }, sent).await
     }
 

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use halocline_core::{Result, ensure};
 use halocline_kernels::tile;
 use halocline_platform::{Account, Before, Priority, Share};
-use halocline_store::{Buffer, Contents, Manifest, Store};
+use halocline_store::{Buffer, Contents, Manifest};
 
 use crate::{
     local::{LocalNode, errand},
@@ -28,10 +28,9 @@ pub async fn tiles(local: &LocalNode, call: GetTiles) -> Result<Vec<StoredTile>>
     if matches!(call.brick, Named::Entry(_)) {
         local.workers().give_way(Priority::Large, Before::Copying).await;
     }
-    let (store, account, compress) =
-        (local.store.clone(), errand(call.user), local.settings.compress);
+    let (node, account, compress) = (local.clone(), errand(call.user), local.settings.compress);
     let share = account.share;
-    local.workers().compute(share, move || read_tiles(&store, call, compress, &account)).await
+    local.workers().compute(share, move || read_tiles(&node, call, compress, &account)).await
 }
 
 pub async fn shard(local: &LocalNode, call: GetShard) -> Result<WholeShard> {
@@ -56,11 +55,12 @@ pub async fn shard(local: &LocalNode, call: GetShard) -> Result<WholeShard> {
 /// Reads a run from the disk. It blocks. A tile is left as it is stored, unless the cells that are
 /// wanted of it take less room than that.
 pub(super) fn read_tiles(
-    store: &Store,
+    local: &LocalNode,
     GetTiles { shard, brick, cells, tiles, must_check, .. }: GetTiles,
     compress: bool,
     account: &Account,
 ) -> Result<Vec<StoredTile>> {
+    let store = &local.store;
     let mut brick =
         store.brick(shard, brick.entry(|hash| store.manifest(shard, hash))?, account)?;
     let (dtype, tiling) = (brick.contents().dtype, brick.contents().tiling.clone());
@@ -73,6 +73,7 @@ pub(super) fn read_tiles(
         let part = region.intersect(&cells).expect("the tile touches the cells");
         if brick.stored_len(&position) > tile::bound(part.cells() as usize * dtype.size()) {
             brick.read_part(&position, &part, &mut buffer)?;
+            local.platform.host.computed("cut tile", &mut buffer);
             let cells = EncodedCells::pack(dtype, &part, &buffer, compress);
             return Ok(StoredTile { region: part, cells });
         }

@@ -1,5 +1,7 @@
 //! Two faults at once, of which one or both are nodes that miscalculate.
 
+mod occasional;
+
 use std::{
     collections::BTreeSet,
     sync::{
@@ -347,4 +349,29 @@ fn a_replica_that_has_lost_its_source_still_votes() {
             });
         }
     }
+}
+
+/// With parity, all three voters would take the cells that the one holder had cut out.
+#[test]
+fn a_node_that_cuts_tiles_wrongly_spoils_no_table() {
+    let mut setup = Setup::new(0);
+    (setup.settings.brick_bytes, setup.settings.compress) = (Some(4096), false);
+    setup.settings.striping = halocline_engine::Striping::Always;
+    let cluster = Cluster::new(setup);
+    play(&cluster, async |client, _| {
+        let cells = (0..256 * 64).flat_map(|cell| f64::from(cell).to_le_bytes()).collect();
+        let array = Array::from_bytes(&["time", "y"], "float64", &[256, 64], &[8, 64], cells);
+        let (source, _) = committed(client, client.upload("c", array.unwrap()).await).await;
+        let (striped, _) = derive(client, &source, &cumsum()).await;
+        let steps = json!([
+            {"op": "isel", "ranges": {"y": {"start": 3, "stop": 5}}},
+            {"op": "transpose", "dims": ["y", "time"]},
+        ]);
+        spoil(&cluster.machines[0], "cut tile");
+        spoil(&cluster.machines[1], "cut tile");
+        let job = client.wait(&client.derive(&striped, &steps, "a").await.unwrap()).await;
+        cluster.machines.iter().for_each(|machine| machine.on_computed(|_, _| {}));
+        committed(client, job).await;
+        assert!(suspects(client).await.is_empty());
+    });
 }

@@ -127,9 +127,9 @@ impl Tables {
             .striped(located.stripe_of(shard.index).is_some());
         let numbers = taken.tiles(&tiling);
         let name = Digest::of_value(&(shard, brick, &part, &numbers));
-        let brick = Named::InManifest { manifest, brick };
         if replicas.contains(local.me())
-            && let Some(mut brick) = source.open_if_sound_here(brick).await
+            && let Some(mut brick) =
+                source.open_if_sound_here(Named::InManifest { manifest, brick }).await
         {
             // Any other stage's tables are operands, which many bricks take and so find cached.
             if self.plan.formula().layout.is_some() {
@@ -138,11 +138,20 @@ impl Tables {
             }
             return Ok(TablePart { tiling, tiles: Box::new(brick) });
         }
-        let all = Run { brick, dtype, part: tiling.clone(), tiles: numbers.clone() };
-        let runs = stream::iter(all.split(run_length(&stored)));
+        // Only a whole tile has a hash that its sender did not make.
+        let (all, wanted) = (stored.positions(), tiling.positions());
+        let tiles = numbers.iter().map(|&number| all.place(&wanted.point(number))).collect();
         let fetching = async move {
-            let source = &source;
-            let fetch = |run: Run| async move { source.read_checked(&run, |_, _| true).await };
+            let (source, length) = (&source, run_length(&stored));
+            let entry = source.manifest(manifest).await?.entry(brick)?;
+            let contents = Arc::new(source.open(entry).await?.contents().clone());
+            let is_meant = move |tile: &StoredTile, _: &[u8]| {
+                let position = contents.tiling.touching(&tile.region).point(0);
+                tile.cells.hash == contents.tile_hash(&position)
+            };
+            let all = Run { brick: Named::Entry(entry), dtype, part: stored, tiles };
+            let (runs, is_meant) = (stream::iter(all.split(length)), &is_meant);
+            let fetch = |run: Run| async move { source.read_checked(&run, is_meant.clone()).await };
             runs.map(fetch).buffered(AT_ONCE).try_concat().await
         };
         let tiles = self.answers.table_tiles(name, fetching.boxed()).await?;
