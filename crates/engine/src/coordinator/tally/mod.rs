@@ -32,7 +32,7 @@ use std::{
 };
 
 use halocline_catalog::{Custody, Member};
-use halocline_core::{BrickId, Error, NodeId, Peer, error};
+use halocline_core::{BrickId, Error, ErrorKind, NodeId, Peer, error};
 use tokio::time::Instant;
 
 use self::{headway::Headway, speeds::Speeds};
@@ -124,6 +124,8 @@ pub struct Tally<'a> {
     burdens: BTreeMap<NodeId, u64>,
     /// How many of those tasks ask each node first for their source.
     loans: BTreeMap<NodeId, u64>,
+    /// The nodes that have found the job's cells to be invalid. That is a result like any other.
+    refusers: BTreeSet<NodeId>,
     headway: Headway,
     pub speeds: Speeds,
     started: Instant,
@@ -158,6 +160,7 @@ impl<'a> Tally<'a> {
             further_tasks: BTreeMap::new(),
             burdens: BTreeMap::new(),
             loans: BTreeMap::new(),
+            refusers: BTreeSet::new(),
             headway: Headway::new(patience, now),
             speeds: Speeds::new(plans.values().any(|plan| plan.stripe.is_some()), now),
             started: now,
@@ -273,6 +276,17 @@ impl<'a> Tally<'a> {
             match &state {
                 TaskState::Sealed(_) | TaskState::Folded(_) => {
                     _ = shard.quickest.get_or_insert(now - self.started)
+                }
+                TaskState::Failed { error, .. }
+                    if error.kind == ErrorKind::Invalid && task.order.gives_vote() =>
+                {
+                    if task.state != state {
+                        (task.failure, task.since) = (Some((error.clone(), Vec::new())), now);
+                    }
+                    self.refusers.insert(node);
+                    if self.refusers.len() >= self.copies.min(QUORUM) {
+                        refusal = Some(error.clone());
+                    }
                 }
                 TaskState::Failed { error, .. } if !error.is_retryable() => {
                     refusal = Some(error.clone())

@@ -176,6 +176,7 @@ impl Tally<'_> {
         let is_down = |it: &&Member| !it.alive || !self.answers(it.peer.id);
         let down = || self.members.iter().filter(is_down).count();
         shard.ballot.voters().len() > 0
+            || shard.tasks.keys().any(|node| self.refusers.contains(node))
             || shard.has_lost_stripe() && self.hopeful(shard).next().is_some() && down() < QUORUM
             || self.has_keepers_outlived_holder(shard)
             || self.live(shard).any(|(node, task)| task.is_working() && self.is_replaced(node))
@@ -209,7 +210,8 @@ impl Tally<'_> {
             TaskState::Folded(_) => matches!(shard.decision, Decision::Agreed(_)).then_some(false),
             TaskState::Failed { error, .. } => {
                 let is_repeat = discriminant(&task.order) == discriminant(order)
-                    || error.kind == ErrorKind::Full;
+                    || error.kind == ErrorKind::Full
+                    || error.kind == ErrorKind::Invalid && order.gives_vote();
                 let is_due = self.now - task.since >= timeouts::TASK_RETRY && self.allows_retries();
                 (!is_repeat || is_due).then_some(is_repeat)
             }

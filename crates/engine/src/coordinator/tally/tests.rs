@@ -428,3 +428,26 @@ fn a_finished_shard_gets_another_copy_if_a_holder_is_missed_or_reserved() {
         assert_eq!(tally.settle(&members, Duration::ZERO, &[]), [0, 2, 3]);
     }
 }
+
+#[test]
+fn a_job_is_invalid_only_once_three_nodes_have_found_it_so() {
+    let invalid =
+        || TaskState::Failed { error: error!(Invalid, "too large"), unfinished: Vec::new() };
+    let mut tally = tally(Instant::now());
+    (0..2).for_each(|id| tally.hear(id, invalid()));
+    let (number, _) = tally.tasks(NodeId(2))[&0];
+    let report = Report { tasks: [(0, (number, invalid()))].into(), ..Report::default() };
+    assert!(tally.report(NodeId(2), &report, tally.started).is_err());
+
+    let mut tally = self::tally(Instant::now());
+    (0..2).for_each(|id| tally.hear(id, invalid()));
+    assert_eq!(tally.staffed(&[], Duration::ZERO), [3, 4]);
+    (2..5).for_each(|id| tally.seal(id, "right"));
+    assert_eq!(tally.holders_at_end(), Some(vec![2, 3, 4]));
+}
+
+#[test]
+fn a_worker_that_the_leader_misses_is_replaced_although_it_answers() {
+    let mut tally = tally(Instant::now());
+    assert_eq!(tally.staffed(&[2, 4], Duration::ZERO), [3]);
+}
