@@ -52,23 +52,22 @@ impl<'a> Earlier<'a> {
         self.precedent.nodes_of(self.stage, shard)
     }
 
-    /// Gives each shard back to the nodes that have it, if none of them would vote on it. A lone
-    /// holder would save nothing, since the other voters would still read the source.
+    /// Gives each shard back to the nodes that have it, if none of them would vote on it.
     pub fn recall_voters(&self, setup: &mut StageSetup, arrays: &Arrays) {
         let (members, spec) = (self.local.catalog.members(), &setup.spec);
         let is_fit = |node: &NodeId| {
             member(&members, *node).is_some_and(Member::takes_data)
                 && !spec.policy.suspects.contains_key(node)
         };
-        let copied = spec.placement.shards().filter(|&shard| self.nodes_of(shard).len() > 1);
+        let made = spec.placement.shards().filter(|&shard| !self.nodes_of(shard).is_empty());
         let fit = |shard| (shard, self.nodes_of(shard).iter().copied().filter(is_fit).collect());
-        let voters = copied.map(fit).collect();
+        let voters = made.map(fit).collect();
         enlist(self.local, setup, arrays, voters);
     }
 
-    /// Those of some nodes that have a shard, or all of them if none has.
-    pub fn narrow(&self, shard: u32, nodes: &mut Vec<NodeId>) {
-        let has_it = |node: &NodeId| self.nodes_of(shard).contains(node);
+    /// Those of some nodes that are `fit` and have a shard, or all of them if none is.
+    pub fn narrow(&self, shard: u32, fit: &[NodeId], nodes: &mut Vec<NodeId>) {
+        let has_it = |node: &NodeId| self.nodes_of(shard).contains(node) && fit.contains(node);
         if nodes.iter().any(has_it) {
             nodes.retain(has_it);
         }

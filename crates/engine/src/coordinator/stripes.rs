@@ -97,6 +97,7 @@ pub fn of_stage(
         let replicas = spec.placement.replica_set(index, copies);
         let mut nodes = Vec::from_iter(replicas.members().iter().map(|it| it.id));
         nodes.retain(|node| !sick.contains(node));
+        earlier.iter().for_each(|earlier| earlier.narrow(index, &fit, &mut nodes));
         // Two voters of a striped source only borrow it, and would have nothing to relay.
         let most = nodes.iter().map(|&node| arrays.bytes_on(spec, index, node)).max();
         nodes.retain(|&node| Some(arrays.bytes_on(spec, index, node)) == most);
@@ -110,10 +111,6 @@ pub fn of_stage(
         stripes = earlier.stripes(spec, &fit, &racks);
         let taken = BTreeSet::from_iter(stripes.iter().flat_map(|(stripe, ..)| &stripe.members));
         shards.retain(|shard| !taken.contains(&shard.index));
-        for shard in &mut shards {
-            shard.nodes.retain(|node| nodes.contains(node));
-            earlier.narrow(shard.index, &mut shard.nodes);
-        }
     }
     let new = plan(shards, &nodes, &racks, spec.layout.shard_count());
     stripes.extend(new.into_iter().map(|(stripe, nodes)| (stripe, nodes, Descent::New)));

@@ -338,3 +338,44 @@ fn a_resubmit_finds_finished_work_although_all_of_its_source_has_moved() {
         settled(client).await;
     });
 }
+
+#[test]
+fn a_resubmit_finds_the_work_of_stripes_that_dissolved() {
+    for seed in 0..4 {
+        let mut setup = Setup { nodes: 9, dead_after: 600 * SECOND, ..Setup::new(seed) };
+        setup.settings.striping = halocline_engine::Striping::Always;
+        let cluster = Cluster::new(setup);
+        let client = &Client::new(&cluster, Rng::with_seed(seed));
+        cluster.run(async {
+            repaired(client).await;
+            client.always_reuse();
+            let cells = (0..16 * 16 * 16).flat_map(|cell| f64::from(cell).to_le_bytes()).collect();
+            let array =
+                Array::from_bytes(&["time", "y", "x"], "float64", &[16; 3], &[1, 4, 4], cells);
+            let (source, _) = committed(client, client.upload("a", array.unwrap()).await).await;
+            let (located, voters) = (locate(&cluster, &source).await, voters(&cluster).await);
+            let mut sets = located.placement.shards().map(|it| nodes_of(&cluster, &located, it));
+            let dark = sets
+                .find(|set| !set.contains(&voters[0]) && set.iter().any(|it| !voters.contains(it)))
+                .unwrap();
+            let entry = (0..9).find(|node| !dark.contains(node) && *node != voters[0]).unwrap();
+            client.entry.set(Some(entry));
+            dark.iter().for_each(|&node| cluster.machines[node].crash());
+            let steps = json!([{"op": "smooth", "dims": ["y", "x"]}, cumsum()[0]]);
+            let id = client.derive(&source, &steps, "b").await.unwrap().id;
+            cluster.sleep(30 * SECOND).await;
+            let failed =
+                cluster.ask(entry, async move |it| it.catalog().job(id).await).await.unwrap();
+            assert!(
+                matches!(failed.state, JobState::Failed { .. }),
+                "seed {seed}: {:?}",
+                failed.state
+            );
+            boot_all(&cluster);
+            repaired(client).await;
+            let reused = derive(client, &source, &steps).await.1.stats.counts["chunks_reused"];
+            let finished = failed.stats.counts["chunks_computed"];
+            assert!(reused >= finished, "seed {seed}: {reused} of {finished}");
+        });
+    }
+}

@@ -119,3 +119,25 @@ fn a_dead_holder_gives_way_to_a_node_that_has_an_earlier_copy() {
         });
     }
 }
+
+#[test]
+fn work_that_only_a_node_without_the_source_holds_is_found() {
+    let mut setup =
+        halocline_sim::Setup { nodes: 9, dead_after: 600 * SECOND, ..halocline_sim::Setup::new(0) };
+    setup.settings.striping = halocline_engine::Striping::Always;
+    let cluster = halocline_sim::Cluster::new(setup);
+    play(&cluster, async |client, source| {
+        client.always_reuse();
+        let (first, _) = derive(client, &source, &cumsum()).await;
+        // A drain takes the holders' shards to nodes that lack their source.
+        assert!(client.set_desired_state(0, halocline_catalog::DesiredState::Drain).await);
+        settled(client).await;
+        let (from, held) = (locate(&cluster, &source).await, locate(&cluster, &first).await);
+        let is_apart =
+            |shard| !from.placement.replicas(shard).contains(&held.placement.replicas(shard)[0]);
+        assert!(from.placement.shards().any(is_apart));
+        client.protect.set(Protect::Copies);
+        let (_, job) = derive(client, &source, &cumsum()).await;
+        assert_eq!(job.stats.counts["chunks_computed"], 0);
+    });
+}
