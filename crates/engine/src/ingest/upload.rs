@@ -18,6 +18,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::{
     coordinator::{InitialState, lost_part},
+    crosscheck::{Reach, probe},
     ingest::{
         Ingest,
         arrival::{Arrival, Arrived},
@@ -26,7 +27,7 @@ use crate::{
     replicator::Restorer,
     source::Source,
     timeouts,
-    wire::{Take, Watch},
+    wire::{ForwardPing, Take, Watch},
 };
 
 /// One brick of an upload.
@@ -169,7 +170,24 @@ impl Ingest {
                 "every replica of part {part} has left the cluster; start the upload again"
             );
         }
+        if matches!(kept, Ok(1)) && replicas.len() > 1 {
+            self.ensure_callable().await?;
+        }
         kept.map(|_| entry.hash).map_err(lost_part)
+    }
+
+    /// Fails if no other node could fetch a part that only this one has. Its client then tries another.
+    async fn ensure_callable(&self) -> Result<()> {
+        let (catalog, peers, me) = (&self.local.catalog, &self.local.peers, self.local.me());
+        let call = ForwardPing { node: me.clone() };
+        ensure!(
+            catalog.hears(me.id)
+                && !matches!(probe(catalog, peers, me, &call, None).await, Reach::Unreachable),
+            Unavailable,
+            "other nodes cannot call node {}; send the part to another",
+            me.addr
+        );
+        Ok(())
     }
 
     pub(crate) async fn take_upload(

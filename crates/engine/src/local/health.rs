@@ -47,8 +47,16 @@ struct Contact {
     silent_since: Option<Instant>,
     /// When the last ping left, if it is still open.
     pinged: Option<Instant>,
+    /// Since when it has left pings open, with no long gap between them.
+    tried_since: Option<Instant>,
     /// When it was last found to be slow.
     found_slow: Option<Instant>,
+}
+
+impl Contact {
+    fn unbroken_since(self) -> Option<Instant> {
+        self.pinged.filter(|at| at.elapsed() < 3 * timeouts::PING_AGAIN_AFTER).and(self.tried_since)
+    }
 }
 
 struct RoundTrip {
@@ -91,7 +99,7 @@ impl PeerHealth {
     pub fn note_heard(&mut self, peer: NodeId) {
         let contact = self.contacts.entry(peer).or_default();
         contact.heard = Some(Instant::now());
-        contact.silent_since = None;
+        (contact.silent_since, contact.tried_since) = (None, None);
     }
 
     pub fn was_heard_after(&self, peer: NodeId, time: Instant) -> bool {
@@ -126,6 +134,12 @@ impl PeerHealth {
         since.is_some() && self.is_overdue(since, plain)
     }
 
+    /// Whether a peer has been pinged in vain for as long as a call would wait, right up to now.
+    pub fn has_been_waited_out(&self, peer: NodeId) -> bool {
+        let since = self.contact(peer).unbroken_since();
+        since.is_some() && self.is_overdue(since, timeouts::CALL_SILENCE)
+    }
+
     /// Whether a peer has been heard so lately that this outweighs the catalog's doubts about it.
     pub fn was_just_heard(&self, peer: NodeId) -> bool {
         !self.is_overdue(self.contact(peer).heard, timeouts::PING_AGAIN_AFTER)
@@ -148,8 +162,12 @@ impl PeerHealth {
             return None;
         }
         let sent = Instant::now();
-        let contact =
-            Contact { pinged: Some(sent), silent_since: silent_since.or(Some(sent)), ..known };
+        let contact = Contact {
+            pinged: Some(sent),
+            silent_since: silent_since.or(Some(sent)),
+            tried_since: known.unbroken_since().or(Some(sent)),
+            ..known
+        };
         self.contacts.insert(peer, contact);
         Some(OpenPing { peer, sent, is_repeat: silent_since.is_some() })
     }

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use halocline_catalog::Catalog;
-use halocline_core::{Counter, NodeId, Peer, Result, error};
+use halocline_core::{Counter, Error, NodeId, Peer, Result, error};
 use halocline_platform::{Account, Channel, Inflow, Network, Throttle};
 use parking_lot::Mutex;
 use tokio::{
@@ -124,7 +124,7 @@ impl Peers {
         tokio::select! {
             biased;
             reply = reply => reply,
-            () = self.silence_on(channel, peer, timeouts::CALL_SILENCE) => Err(error!(Unavailable, "node {} is not answering", peer.addr)),
+            () = self.silence_on(channel, peer, timeouts::CALL_SILENCE) => Err(not_answering(peer)),
         }
     }
 
@@ -146,6 +146,11 @@ impl Peers {
         grace: impl Fn() -> Grace,
         account: Option<&Account>,
     ) -> Result<C::Reply> {
+        // Each brick of a job would otherwise wait for the same lost node in turn.
+        if self.health.lock().has_been_waited_out(peer.id) && !self.catalog.hears(peer.id) {
+            self.ping_if_due(Channel::Control, peer);
+            return Err(not_answering(peer));
+        }
         let resending = async {
             let is_patient = Into::<Message>::into(call.clone()).awaits_work();
             let (mut sent, mut interval) = (FuturesUnordered::new(), timeouts::RESEND_AFTER);
@@ -346,4 +351,8 @@ impl Peers {
             peers.health.lock().end_ping(ping, matches!(answer, Ok(Ok(()))));
         });
     }
+}
+
+fn not_answering(peer: &Peer) -> Error {
+    error!(Unavailable, "node {} is not answering", peer.addr)
 }

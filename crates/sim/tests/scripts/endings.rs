@@ -252,3 +252,57 @@ fn an_upload_whose_part_no_node_can_fetch_fails() {
         });
     }
 }
+
+#[test]
+fn a_node_that_cannot_be_called_confirms_no_part_that_only_it_has() {
+    let cluster = twelve_nodes(0);
+    let client = &Client::new(&cluster, Rng::with_seed(1));
+    cluster.run(async {
+        repaired(client).await;
+        let (job, leader) =
+            (client.create("a", Op::Upload, zeros()).await, voters(&cluster).await[0]);
+        let id = job.id;
+        let parts = cluster.ask(0, async move |it| it.ingest().upload_parts(id).await).await;
+        let Part { brick, region, replicas } = parts.unwrap().remove(0);
+        let deaf = replicas.iter().find(|it| cluster.node_at(&it.addr) != leader).unwrap();
+        cluster.net.wall(&deaf.addr);
+        let cells = Bytes::from(vec![0; 8 * region.cells() as usize]);
+        let sending =
+            async move |it: Engine| Ok(it.ingest().upload(id, brick, cells, Vec::new()).await);
+        let refusal = cluster.ask(cluster.node_at(&deaf.addr), sending).await.unwrap().unwrap_err();
+        assert!(refusal.message.contains("cannot call"), "{refusal}");
+        committed(client, client.send(job, &zeros()).await).await;
+    });
+}
+
+#[test]
+fn a_job_that_needs_the_cells_of_three_silent_nodes_soon_fails() {
+    let cluster = Cluster::new(Setup { dead_after: 3600 * SECOND, ..Setup::new(0) });
+    let client = &Client::new(&cluster, Rng::with_seed(1));
+    cluster.run(async {
+        repaired(client).await;
+        let long =
+            Array::from_bytes(&["time", "y"], "float64", &[4096, 8], &[4, 8], vec![0; 1 << 18]);
+        let (source, _) = committed(client, client.upload("a", long.unwrap()).await).await;
+        let (located, voters) =
+            (crate::stripes::locate(&cluster, &source).await, voters(&cluster).await);
+        let nodes_of = |shard| {
+            Vec::from_iter(
+                located.placement.replicas(shard).iter().map(|it| cluster.node_at(&it.addr)),
+            )
+        };
+        let spares_catalog = |set: &Vec<usize>| {
+            !set.contains(&voters[0]) && set.iter().any(|it| !voters.contains(it))
+        };
+        let lost = located.placement.shards().map(nodes_of).find(spares_catalog).unwrap();
+        lost.iter().for_each(|&node| cluster.pause(node, true));
+        let entry = *voters[1..].iter().find(|node| !lost.contains(node)).unwrap();
+        client.entry.set(Some(entry));
+
+        cluster.sleep(30 * SECOND).await;
+        let id = client.derive(&source, &crate::cumsum(), "b").await.unwrap().id;
+        cluster.sleep(20 * SECOND).await;
+        let job = cluster.ask(entry, async move |it| it.catalog().job(id).await).await.unwrap();
+        assert!(matches!(job.state, JobState::Failed { .. }), "{:?}", job.state);
+    });
+}

@@ -21,6 +21,7 @@ mod answers;
 mod boundary;
 mod checkpoints;
 mod estimate;
+mod failures;
 mod held_totals;
 mod launch;
 mod local_carries;
@@ -85,6 +86,7 @@ pub struct Exchange {
     totals: StoredTotals,
     crosscheck: CrossCheck,
     answers: Answers,
+    failures: failures::Failures,
     overflow: Overflow,
     tables: Tables,
     local_carries: Option<LocalCarries>,
@@ -118,6 +120,7 @@ impl Exchange {
             queue,
             tables,
             local_carries,
+            failures: Default::default(),
             overflow: Overflow::new(context.clone()),
             totals: StoredTotals::new(reuse.clone()),
             context,

@@ -198,7 +198,9 @@ impl<'a> ColumnTree<'a> {
             self.exchange.await_offer(self.tree.operator, brick).await;
         }
         crosscheck.admit()?;
-        let mut partial = self.evaluate(term, Role::Author).await?;
+        let evaluating = async { self.evaluate(term, Role::Author).await };
+        let name = Digest::of_value(&(self.tree, term));
+        let mut partial = self.exchange.failures.unless_recent(name, evaluating).await?;
         if let Some(lane) = partial.lanes.first_mut() {
             *lane = context.computed("held total", lane.to_vec());
         }
