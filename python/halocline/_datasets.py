@@ -4,25 +4,26 @@ from __future__ import annotations
 
 import warnings
 from collections.abc import Callable, Mapping, Sequence
-from functools import partial
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING
 
 from ._append import key_labels
 from ._files import SURVEY_SECONDS, urls
-from ._records import check_writable, put_record
+from ._records import is_mapping, write_dataset
 from ._session import Json, route
+from .dataset import Dataset
 from .errors import Invalid
 
 if TYPE_CHECKING:
     import xarray as xr
 
+    from .array import Array
     from .client import Client
 
 #: The attributes that xarray may move into an encoding.
 DESCRIBERS = ("bounds", "climatology", "grid_mapping")
 
 
-def put_dataset(client: Client, name: str, dataset: xr.Dataset, options: Json) -> None:
+def put_dataset(client: Client, name: str, dataset: xr.Dataset, options: Json) -> Dataset:
     """`options` are those of `Client.put`."""
     from ._dated_cells import encoded  # noqa: PLC0415 - xarray is slow to import.
     from ._labels import encode_coord, plain, source_of  # noqa: PLC0415
@@ -40,9 +41,8 @@ def put_dataset(client: Client, name: str, dataset: xr.Dataset, options: Json) -
         k for k in dataset.coords if not dim and all(k not in dataset[it].coords for it in names)
     ]:
         raise Invalid(f"no variable lies along the coordinate {unheld[0]!r}; use drop_vars")
-    check_writable(client._session, name, names, options["overwrite"], dim is not None)
 
-    writes = {}
+    writes: dict[str, tuple[xr.DataArray, Json]] = {}
     for own in sorted(names, key=lambda it: it not in bounds):
         array = encoded(dataset[own], bounds.get(own), client[f"{name}.{own}"] if dim else None)
         try:
@@ -53,22 +53,29 @@ def put_dataset(client: Client, name: str, dataset: xr.Dataset, options: Json) -
         is_keyed = all(it in array.coords for it in _key(options))
         given = options | {"chunks": chunks} | ({} if is_keyed else {"key": None})
         given["assume_same"] = options["assume_same"] and own not in bounds
-        writes[own] = partial(client.put, f"{name}.{own}", array, **given)
+        writes[own] = array, given
     if dim and (fixed := [it for it in dataset if it not in names]):
         stored = client.dataset(name).to_xarray().variables
         _warn_unread(
             [k for k in fixed if k not in stored or not stored[k].equals(dataset[k].variable)]
         )
     scalars = [encode_coord(str(k), it.variable) for k, it in dataset.items() if not it.ndim]
-    _write(client, name, writes, names, {"attrs": plain(dataset.attrs), "coords": scalars}, options)
+    labels = {"attrs": plain(dataset.attrs), "coords": scalars}
+
+    def write(own: str, batch: str) -> Array:
+        array, given = writes[own]
+        return client._drafting(batch).put(f"{name}.{own}", array, **given)
+
+    return _write(client, name, write, list(writes), names, labels, options)
 
 
 def import_dataset(
     client: Client, name: str, sources: str | Sequence[str], variables: list[str], options: Json
-) -> None:
+) -> Dataset:
     """`options` are those of `Client.import_files`."""
     dim = options.get("append_dim")
     request = {k: bool(options.get(k)) for k in ("allow_unwritten", "unverified")}
+    request["no_valid_range"] = not options.get("valid_range", True)
     asked = {"sources": urls(sources), "variables": variables}
     concat_dim = {"concat_dim": options.get("concat_dim") or dim}
     found = client._session.call(
@@ -79,30 +86,42 @@ def import_dataset(
         k: it["dims"] + ([] if it["file"] else [found["concat_dim"]]) for k, it in listed.items()
     }
     _check(list(listed), dims, options)
-    check_writable(client._session, name, listed, bool(options.get("overwrite")), dim is not None)
+    keyed = [k for k, it in listed.items() if set(_key(options)) <= set(it["coords"])]
 
-    def write(own: str) -> None:
+    def write(own: str, batch: str) -> Array:
         file = listed[own]["file"]
         given: Json = options | {
-            "concat_dim": found["concat_dim"],
+            "concat_dim": None if file else found["concat_dim"],
             "chunks": _chunks(options, dims[own]),
         }
-        given |= {"concat_dim": None, "key": None} if file else {}
+        if file or (keyed and own not in keyed and not found["concat_dim"]):
+            given["key"] = None
         # Bounds in other units would be joined as if they were in the same.
         given |= {"assume_same": False} if listed[own]["is_bounds"] else {}
-        client.import_files(f"{name}.{own}", file or sources, own, **given).result()
+        drafting = client._drafting(batch, drop_coords=found["varying"] if file else [])
+        return drafting.import_files(f"{name}.{own}", file or found["files"], own, **given).result()
 
-    writes = {own: partial(write, own) for own in listed}
-    _write(client, name, writes, list(listed), found["labels"], options)
-    if left_out := found["left_out"]:
-        why = "being text, in an inner group, or not the same in every file"
-        warnings.warn(f"{', '.join(left_out)} cannot be in this dataset, {why}", stacklevel=3)
+    def check_unchanged() -> None:
+        files = {"files": found["files"], "states": found["states"], "variables": variables}
+        client._session.call("POST", route("contents", "check"), files, SURVEY_SECONDS)
+
+    names = list(listed)
+    stored = _write(client, name, write, names, names, found["labels"], options, check_unchanged)
+    if left_out := ", ".join(found["left_out"]):
+        why = (
+            "text, empty, on one dimension twice, in an inner group, or not the same in every file"
+        )
+        warnings.warn(f"{left_out} cannot be in this dataset, being {why}", stacklevel=3)
     if dim:
         fixed = [it["name"] for it in found["variables"] if it["file"] and not it["is_bounds"]]
-        scalars = found["labels"]["coords"]
-        _warn_unread(
-            fixed + [it["name"] for it in scalars if "grid_mapping_name" not in it["attrs"]]
+        _warn_unread(fixed + [it["name"] for it in found["labels"]["coords"] if not is_mapping(it)])
+    elif masked := ", ".join(found["masked"]):
+        warnings.warn(
+            f"masked {masked}, being outside the valid range or equal to a default fill; if that "
+            "is a real value, import again with valid_range=False",
+            stacklevel=3,
         )
+    return stored
 
 
 def _warn_unread(names: Sequence[object]) -> None:
@@ -129,30 +148,31 @@ def _chunks(options: Json, dims: list[str]) -> dict[str, int] | None:
 
 
 def _key(options: Json) -> list[str]:
-    return [it for it in key_labels(options["key"]) or () if it != "none"]
+    return [it for it in key_labels(options.get("key")) or () if it != "none"]
 
 
 def _write(
     client: Client,
     name: str,
-    writes: Mapping[str, Callable[[], Any]],
+    write: Callable[[str, str], Array],
+    order: list[str],
     names: list[str],
     labels: Json,
     options: Json,
-) -> None:
-    """Commits each variable in turn, and then, unless it appends, the record."""
-    order, appends = list(writes), options.get("append_dim") is not None
-    for nth, own in enumerate(order):
-        try:
-            writes[own]()
-        except BaseException as cause:
-            advice = (
-                f"append only {order[nth:]} to finish" if appends else "a repeat needs overwrite"
-            )
-            cause.add_note(
-                f"That was variable {own!r}." + f" {order[:nth]} are written; {advice}." * (nth > 0)
-            )
-            raise
-    if not appends:
-        ttl, overwrite = options.get("ttl"), bool(options.get("overwrite"))
-        put_record(client._session, name, names, labels, ttl, overwrite)
+    check: Callable[[], None] = lambda: None,
+) -> Dataset:
+    """Drafts the variables in this `order`, makes the `check`, and publishes them as `names`."""
+
+    def draft(batch: str) -> list[Json]:
+        drafts = {}
+        for own in order:
+            try:
+                drafts[own] = write(own, batch)._source
+            except BaseException as cause:
+                cause.add_note(f"That was variable {own!r}. Nothing was stored.")
+                raise
+        check()
+        return [drafts[own] for own in names]
+
+    session = client._session
+    return Dataset._stored(session, *write_dataset(session, name, names, labels, options, draft))

@@ -1,17 +1,14 @@
 """Stored datasets. The variable `sst` of the dataset `sea` is the ordinary array `sea.sst`.
 
-The array `sea` is the dataset's *record*, as `crates/client/src/datasets.rs` describes it.
+The array `sea` is the dataset's *record*, as `crates/core/src/dataset.rs` describes it.
 """
 
-import re
-from collections.abc import Iterable
+from collections.abc import Callable
 
-import numpy as np
-
-from ._session import Json, Session, route
-from ._space import Ttl, ttl_text
-from ._upload import Source, upload
-from .errors import Conflict, Gone, Invalid, NotFound
+from ._patience import briefly
+from ._session import Json, Session, request_id, route
+from ._space import ttl_text
+from .errors import HaloclineError
 
 #: The dimension of a record.
 VARIABLES = "halocline:variables"
@@ -21,41 +18,42 @@ def is_record(stored: Json) -> bool:
     return list(stored["dims"]) == [VARIABLES]
 
 
-def read_record(session: Session, stored: Json) -> tuple[list[str], Json]:
-    """The names of a dataset's variables, and its own labels."""
-    name = stored["name"]
-    if not is_record(stored):
-        raise Invalid(f'{name} is an array, and not a dataset; use client["{name}"]')
-    target = route("arrays", name, "labels", version=stored["version"])
-    labels = session.call("GET", target)
-    (names,) = (it["text"] for it in labels["coords"] if it["name"] == VARIABLES)
-    return names, labels | {"coords": [it for it in labels["coords"] if not it["dims"]]}
+def is_mapping(scalar: Json) -> bool:
+    """Whether a scalar variable only describes the grid."""
+    return not scalar["attrs"].keys().isdisjoint({"grid_mapping_name", "crs_wkt", "spatial_ref"})
 
 
-def put_record(
-    session: Session, name: str, names: list[str], labels: Json, ttl: Ttl | None, overwrite: bool
-) -> None:
-    from .job import Job  # noqa: PLC0415 - a job's result is an array, and so imports plans.
+def write_dataset(
+    session: Session,
+    name: str,
+    variables: list[str],
+    labels: Json,
+    options: Json,
+    draft: Callable[[str], list[Json]],
+) -> tuple[list[tuple[str, Json]], Json]:
+    """Writes all or nothing. `draft` makes an array for each variable, by jobs of a batch."""
+    batch, may_commit = request_id(), False
+    write: Json = {"name": name, "batch": batch, "variables": variables, "labels": labels}
+    write |= {"ttl": ttl_text(options.get("ttl")), "append_dim": options.get("append_dim")}
+    write |= {flag: bool(options.get(flag)) for flag in ("overwrite", "assume_same")}
 
-    listed = {"name": VARIABLES, "dims": [VARIABLES], "text": names, "attrs": {}}
-    labels = labels | {"coords": [*labels["coords"], listed]}
-    source = Source(np.zeros(len(names), "u1"), [VARIABLES], labels=labels, ttl=ttl_text(ttl))
-    source.placing = {"overwrite": bool(overwrite)}
-    Job(session, upload(session, name, source)).result()
+    def attempt() -> list[Json]:
+        nonlocal may_commit
+        drafts, may_commit = draft(batch), True
+        return drafts
 
-
-def check_writable(
-    session: Session, name: str, variables: Iterable[str], overwrite: bool, appends: bool = False
-) -> None:
-    """Refuses, before anything is written, a name that is bad, taken, or for an append absent."""
-    for array in [name, *(f"{name}.{it}" for it in variables)]:
-        if re.search(r"[/\\@]", array):
-            raise Invalid(f"name {array!r} may not contain /, \\ or @")
+    try:
+        stored, labels = session.write_dataset(write, attempt)
+    except BaseException as cause:
+        outcome = "may have committed" if may_commit else None
         try:
-            session.call("GET", route("arrays", array))
-        except (NotFound, Gone):
-            if appends:
-                raise
-            continue
-        if not (overwrite or appends):
-            raise Conflict(f"{array} exists; give overwrite=True to replace it")
+            with briefly():
+                ended = session.call("DELETE", route("batches", batch, request_id=request_id()))
+            outcome = "has committed" if ended["published"] else None
+        except HaloclineError:
+            pass  # The cluster drops the drafts by itself.
+        finally:
+            if outcome:
+                cause.add_note(f"The write {outcome}; look at {name} before you repeat it.")
+        raise
+    return stored, labels

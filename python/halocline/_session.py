@@ -130,6 +130,15 @@ class Session:
         """Asks for an upload's commit, and gives the job's record once it has ended."""
         return dict(json.loads(self._connected().finish_upload(job, hashes)))
 
+    def dataset(self, name: str, version: int | None) -> Any:
+        """A dataset's variables at one moment, each as its name and its array, and its labels."""
+        return json.loads(self._connected().dataset(name, version))
+
+    def write_dataset(self, write: Json, draft: Callable[[], list[Json]]) -> Any:
+        """Publishes the arrays that `draft` makes, and gives the same as `dataset`."""
+        made = self._connected().write_dataset(_encode(write), lambda: json.dumps(draft()))
+        return json.loads(made)
+
     def export(
         self,
         variables: list[tuple[str, Json, list[Json]]],

@@ -17,7 +17,7 @@ from ._builder import names
 from ._datasets import import_dataset, put_dataset
 from ._files import start_import
 from ._imported import imported
-from ._records import is_record, read_record
+from ._records import is_record
 from ._session import Json, Session, request_id, route
 from ._space import Space, Ttl, trusting, ttl_text
 from ._upload import Chunks, Source, chunk_lengths, note_outcome, upload
@@ -73,11 +73,21 @@ def _read_cluster_file(path: Path) -> tuple[list[str], str]:
         ) from None
 
 
+def _split(name: str) -> tuple[str, int | None]:
+    """The two parts of `NAME@VERSION`."""
+    if not (isinstance(name, str) and re.fullmatch(r"[^@]+(@[0-9]{1,19})?", name)):
+        raise Invalid(f'give an array\'s name, such as "sst" or "sst@3", not {name!r}')
+    name, _, number = name.partition("@")
+    return name, int(number) if number else None
+
+
 class Client(AccessCalls, Space):
     """A connection to a cluster, made by `connect`. Safe to share between threads."""
 
     def __init__(self, session: Session) -> None:
         self._session = session
+        #: What the request of each upload and import has besides its options.
+        self._further: Json = {}
 
     def open(self, name: str, version: int | None = None) -> Array:
         """A version of an array, or else the current one. `name` may also be `NAME@VERSION`."""
@@ -90,23 +100,22 @@ class Client(AccessCalls, Space):
         return array
 
     def dataset(self, name: str) -> Dataset:
-        """The current version of each variable of a dataset, with its global attributes."""
-        record = self._open(name, None)
-        variables, labels = read_record(self._session, record._source)
-        found = Dataset({it: self.open(f"{record.name}.{it}") for it in variables})
-        found._labels = labels
-        return found
+        """A dataset as it is at one moment, or with `NAME@VERSION` as that write published it."""
+        return Dataset._stored(self._session, *self._session.dataset(*_split(name)))
 
     def _open(self, name: str, version: int | None) -> Array:
-        if not (isinstance(name, str) and re.fullmatch(r"[^@]+(@[0-9]+)?", name)):
-            raise Invalid(f'give an array\'s name, such as "sst" or "sst@3", not {name!r}')
-        name, pinned, number = name.partition("@")
-        if pinned and version not in (None, int(number)):
+        name, number = _split(name)
+        if number is not None and version not in (None, number):
             raise Invalid(f"{name}@{number} and version={version} disagree; give one")
-        stored = self._session.call(
-            "GET", route("arrays", name, version=number if pinned else version)
-        )
-        return Array(self._session, stored, is_numbered=bool(pinned) or version is not None)
+        version = version if number is None else number
+        stored = self._session.call("GET", route("arrays", name, version=version))
+        return Array(self._session, stored, is_numbered=version is not None)
+
+    def _drafting(self, batch: str, **more: Any) -> "Client":
+        """A client whose uploads and imports are parts of the write of a dataset."""
+        other = Client(self._session)
+        other._further = {"batch": batch, **more}
+        return other
 
     def latest(self, name: str) -> Latest:
         """The version of an array that is current whenever a plan runs. Use it for `save`."""
@@ -170,8 +179,8 @@ class Client(AccessCalls, Space):
             name: The array's name.
             values: A NumPy array, whose masked cells become NaN, or a DataArray, whose
                 coordinates and attributes are kept. A lazy one is read a part at a time, and so
-                is an `Array`, which may be another cluster's. An xarray Dataset is stored a
-                variable at a time, each as `NAME.VARIABLE`, and gives a `Dataset`.
+                is an `Array`, which may be another cluster's. An xarray Dataset is stored
+                whole, each variable as `NAME.VARIABLE`, and gives a `Dataset`.
             dims: Needed for NumPy, unless `dim_0`, `dim_1`, ... will do.
             chunks: A length for each dimension, in order or by name. Else Dask's, or a default.
             append_dim: Adds the values after the array's end on this dimension.
@@ -196,8 +205,8 @@ class Client(AccessCalls, Space):
             options: Json = {"dims": dims, "chunks": chunks, "append_dim": append_dim, "ttl": ttl}
             options |= {"region": region, "valid_range": valid_range, "assume_same": assume_same}
             options |= {"key": key, "overwrite": overwrite}
-            put_dataset(self, name, values, options | {"trust_checks_within": trust_checks_within})
-            return self.dataset(name)
+            options |= {"trust_checks_within": trust_checks_within}
+            return put_dataset(self, name, values, options)
         base = None if append_dim is None and region is None else self.open(name)
         if isinstance(values, str | os.PathLike):
             raise Invalid("put takes cells; for a file, use xarray or `halocline import`")
@@ -215,7 +224,7 @@ class Client(AccessCalls, Space):
             source = Source.of(values, dims if base is None else dims or base.dims)
         source.ttl = ttl_text(ttl)
         source.placing = {"overwrite": bool(overwrite), "key": key_labels(key)}
-        source.placing |= trusting(trust_checks_within)
+        source.placing |= trusting(trust_checks_within) | self._further
         if base is None:
             source.chunks = source.chunks if chunks is None else chunks
             return self._store(upload, name, source)
@@ -233,7 +242,8 @@ class Client(AccessCalls, Space):
         except HaloclineError:
             raise
         except BaseException as interrupt:
-            note_outcome(self._session, source, interrupt)
+            if "batch" not in self._further:
+                note_outcome(self._session, source, interrupt)
             raise
 
     def import_files(
@@ -284,7 +294,7 @@ class Client(AccessCalls, Space):
         options |= placing(append_dim, region, sizes) | {"ttl": ttl_text(ttl)}
         options |= {"no_valid_range": not valid_range, "assume_same": bool(assume_same)}
         options |= {"allow_unwritten": bool(allow_unwritten), "unverified": bool(unverified)}
-        options |= trusting(trust_checks_within)
+        options |= trusting(trust_checks_within) | self._further
         options |= {"overwrite": bool(overwrite), "key": key_labels(key)}
         start = partial(start_import, self._session, name, sources, options)
         is_edit = append_dim is not None or region is not None
@@ -301,8 +311,7 @@ class Client(AccessCalls, Space):
 
         Each becomes the array `NAME.VARIABLE`. The options are those of `import_files`.
         """
-        import_dataset(self, name, sources, names(variables), options)
-        return self.dataset(name)
+        return import_dataset(self, name, sources, names(variables), options)
 
     def generate(
         self,

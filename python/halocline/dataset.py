@@ -3,25 +3,29 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Callable, Iterator, Mapping
+import warnings
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import ExitStack, suppress
 from typing import TYPE_CHECKING, Any
 
+from . import _graph
 from ._export import export_here
 from ._frozen import frozen
 from ._indexing import Indexers
-from ._records import check_writable, put_record
-from ._session import Json
-from ._space import Ttl
-from ._strict import ReadOnly
-from .errors import HaloclineError, Invalid, NotFound
+from ._records import is_mapping, write_dataset
+from ._session import Json, Session, request_id, route
+from ._space import Ttl, ttl_text
+from ._strict import Strict
+from .array import Array
+from .errors import Invalid, NotFound
+from .job import Job
 from .plan import Plan
 
 if TYPE_CHECKING:
     import xarray as xr
 
 
-class Dataset(ReadOnly, Mapping[str, Plan]):
+class Dataset(Strict, Mapping[str, Plan]):
     """Plans or stored arrays by name, and global attributes. `Client.dataset` opens a stored one.
 
     >>> both = halocline.Dataset({"mean": sst.mean("time"), "spread": sst.std("time")})
@@ -40,6 +44,12 @@ class Dataset(ReadOnly, Mapping[str, Plan]):
         #: The global attributes, and the scalar variables as coordinates.
         self._labels: Json = {"attrs": plain(attrs or {}), "coords": []}
 
+    @classmethod
+    def _stored(cls, session: Session, arrays: list[tuple[str, Json]], labels: Json) -> Dataset:
+        found = cls({name: Array(session, stored) for name, stored in arrays})
+        found._labels = labels
+        return found
+
     @property
     def attrs(self) -> dict[str, Any]:
         """The global attributes."""
@@ -47,7 +57,8 @@ class Dataset(ReadOnly, Mapping[str, Plan]):
 
     def isel(self, indexers: Indexers = None, /, drop: bool = False, **more: Any) -> Dataset:
         """`Plan.isel`, in the variables that have those dimensions."""
-        return self._select({**(indexers or {}), **more}, lambda x, own: x.isel(own, drop))
+        selected = self._select({**(indexers or {}), **more}, lambda x, own: x.isel(own, drop))
+        return self._without_loose_bounds(selected) if drop else selected
 
     def sel(
         self,
@@ -64,26 +75,38 @@ class Dataset(ReadOnly, Mapping[str, Plan]):
             is_near = any(not isinstance(it, slice) for it in own.values())
             return plan.sel(own, method, tolerance, drop) if is_near else plan.sel(own, drop=drop)
 
-        return self._select({**(indexers or {}), **more}, select)
+        selected = self._select({**(indexers or {}), **more}, select)
+        return self._without_loose_bounds(selected) if drop else selected
 
     def assign(self, variables: Mapping[str, Plan] | None = None, /, **more: Plan) -> Dataset:
         """Adds or replaces variables."""
         return self._with({**self, **(variables or {}), **more})
 
     def map(self, function: Callable[..., Plan], /, *arguments: Any, **named: Any) -> Dataset:
-        """Calls a function on each variable. Bounds stay as they are if their labels do, or go."""
+        """Calls a function on each variable. Bounds stay as they are if their labels do, or go.
+
+        Scalar variables are left out with a warning, except for grid mappings.
+        """
         bounds = self._bounds()
         results = {
             k: function(it, *arguments, **named) for k, it in self.items() if k not in bounds
         }
         mapped = self._with(results)
+        scalars = self._labels["coords"]
+        if lost := ", ".join(it["name"] for it in scalars if not is_mapping(it)):
+            warnings.warn(f"map leaves out the scalar variables {lost}", stacklevel=2)
+        mapped._labels = self._labels | {"coords": [it for it in scalars if is_mapping(it)]}
         left = mapped._bounds()
         same = (k for k, it in bounds.items() if k in left and it.equals(left[k]))
         return mapped.assign({name: self[name] for name in same if name in self})
 
     def to_xarray(self, chunks: Any = None, decode_times: bool = True) -> xr.Dataset:
         """A lazy Dataset, if the variables only select. See `Plan.to_xarray`."""
-        arrays = {name: it.to_xarray(chunks, decode_times) for name, it in self.items()}
+        own = dict.fromkeys(self, chunks)
+        if isinstance(chunks, Mapping):
+            self._check_dims(chunks)
+            own = {k: {d: chunks[d] for d in it.dims if d in chunks} for k, it in self.items()}
+        arrays = {name: it.to_xarray(own[name], decode_times) for name, it in self.items()}
         return self._merged(arrays, decode_times)
 
     def compute(self) -> xr.Dataset:
@@ -101,20 +124,20 @@ class Dataset(ReadOnly, Mapping[str, Plan]):
         self._export(path, "netcdf", overwrite)
 
     def store(self, name: str, *, ttl: Ttl | None = None, overwrite: bool = False) -> Dataset:
-        """Runs a job for each variable, waits for them all, and commits the dataset's record."""
-        check_writable(self._session, name, self, overwrite)
-        for plan in self.values():
-            plan._ask()
-        jobs = {k: it.submit(f"{name}.{k}", ttl=ttl, overwrite=overwrite) for k, it in self.items()}
-        try:
-            stored = self._with({k: job.result() for k, job in jobs.items()})
-        except BaseException:
-            for job in jobs.values():
-                with suppress(HaloclineError):
-                    job.cancel()
-            raise
-        put_record(self._session, name, list(self), self._labels, ttl, overwrite)
-        return stored
+        """Runs a job for each variable, and then makes them all current at once."""
+        session = self._session
+
+        def draft(batch: str) -> list[Json]:
+            terms = {"batch": batch, "ttl": ttl_text(ttl), "overwrite": bool(overwrite)}
+            jobs = []
+            for own, request in zip(self, _pinned(session, self.values()), strict=True):
+                order = {"request_id": request_id(), "output": f"{name}.{own}"} | terms
+                jobs.append(Job(session, session.call("POST", route("jobs"), request | order)))
+            return [job.result()._source for job in jobs]
+
+        options = {"ttl": ttl, "overwrite": overwrite}
+        stored = write_dataset(session, name, list(self), self._labels, options, draft)
+        return self._stored(session, *stored)
 
     def __getitem__(self, key: Any) -> Any:
         """A variable or a coordinate, or with a list of names, a Dataset of those variables."""
@@ -154,10 +177,20 @@ class Dataset(ReadOnly, Mapping[str, Plan]):
         other._labels = self._labels
         return other
 
-    def _select(self, indexers: Json, select: Callable[[Plan, Json], Plan]) -> Dataset:
+    def _check_dims(self, named: Iterable[str]) -> None:
         dims = dict.fromkeys(dim for plan in self.values() for dim in plan.dims)
-        if unknown := [dim for dim in indexers if dim not in dims]:
+        if unknown := [dim for dim in named if dim not in dims]:
             raise Invalid(f"no dimension {unknown[0]!r}; the dataset has {', '.join(dims)}")
+
+    def _without_loose_bounds(self, selected: Dataset) -> Dataset:
+        """A selection, less the bounds whose coordinate it has dropped."""
+        if any(it._step.is_latest for it in self.values()):
+            return selected  # Its labels cannot be read, so `map` refuses it.
+        loose = self._bounds().keys() - selected._bounds().keys()
+        return selected._with({k: it for k, it in selected.items() if k not in loose} or selected)
+
+    def _select(self, indexers: Json, select: Callable[[Plan, Json], Plan]) -> Dataset:
+        self._check_dims(indexers)
 
         def selected(plan: Plan) -> Plan:
             own = {dim: it for dim, it in indexers.items() if dim in plan.dims}
@@ -189,6 +222,7 @@ class Dataset(ReadOnly, Mapping[str, Plan]):
             parts.append(xr.Dataset({name: cells}, array.drop_vars(scalars).coords))
         own = {it["name"]: decode_coord(it, {}, False) for it in self._labels["coords"]}
         own = {name: decoded(plan, name, it) if decode_times else it for name, it in own.items()}
+        _check_units(parts)
         try:
             merged = xr.merge([*parts, own], compat="equals", join="exact")
         except ValueError as cause:
@@ -200,3 +234,33 @@ class Dataset(ReadOnly, Mapping[str, Plan]):
         with ExitStack() as stack:
             plans = {name: stack.enter_context(it._readable()) for name, it in self.items()}
             export_here(self._session, plans, self._labels, path, form, overwrite)
+
+
+def _check_units(parts: Iterable[xr.Dataset]) -> None:
+    """Refuses coordinates that xarray would merge by their numbers alone."""
+    seen: dict[object, str] = {}
+    for name, coord in (it for part in parts for it in part.coords.items()):
+        units = str(coord.attrs.get("units", ""))
+        if units and seen.setdefault(name, units) != units:
+            raise Invalid(
+                f"the variables' labels differ: {name} is in {seen[name]!r} and in {units!r}"
+            )
+
+
+def _pinned(session: Session, plans: Iterable[Plan]) -> list[Json]:
+    """The plans' requests, in which every `latest` is the version of one moment."""
+    requests = [_graph.request(plan._step) for plan in plans]
+    steps = (it for request in requests for it in request["steps"] if it["op"] == "open")
+    loose = [it for it in (*requests, *steps) if it["version"] is None]
+
+    def current() -> dict[str, int]:
+        names = {it["source"] for it in loose}
+        return {name: session.call("GET", route("arrays", name))["version"] for name in names}
+
+    # Numbers are never reused, so two equal looks show versions that were all current between them.
+    versions = current()
+    while len(versions) > 1 and (again := current()) != versions:
+        versions = again
+    for step in loose:
+        step["version"] = versions[step["source"]]
+    return requests

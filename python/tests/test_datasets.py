@@ -184,12 +184,14 @@ def test_an_append_that_is_cut_short(client: halocline.Client, tmp_path: Path) -
     client.put(name, DATA.isel(time=slice(2)))
     with pytest.raises(Invalid) as refusal:
         client.put(name, later.assign(sst=later.sst.assign_attrs(units="K")), append_dim="time")
-    assert "append only ['sst', 'count']" in refusal.value.__notes__[0]
+    assert "variable 'sst'. Nothing was stored" in refusal.value.__notes__[0]
+    check(client.dataset(name).compute(), DATA.isel(time=slice(2)))
+    client.put(f"{name}.count", later["count"], append_dim="time")
     with pytest.raises(Invalid, match="has length"):
         client.dataset(name).to_netcdf(tmp_path / "part.nc")
     with pytest.raises(Invalid, match="labels differ"):
         client.dataset(name).to_xarray()
-    check(client.put(name, later[["sst", "count"]], append_dim="time").compute())
+    check(client.put(name, later[["sst", "time_bnds"]], append_dim="time").compute())
 
 
 def test_refusals_store_nothing(

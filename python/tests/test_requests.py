@@ -87,7 +87,7 @@ def test_every_route_refuses_a_field_that_it_lacks(cluster: Cluster) -> None:
     for method, path, operation in private:
         http = rescuer if path.startswith("/v1/recovery") else administrator
         # Each path names something that does not exist, so that nothing can come of it.
-        target = path.format(name=fresh(), id=10**9, part=0, node="127.0.0.1:1")
+        target = path.format(name=fresh(), batch=fresh(), id=10**9, part=0, node="127.0.0.1:1")
         status, answer = http(method.upper(), f"{target}?colour=red")
         assert status == 400, (method, path, answer)
         assert "colour" in answer["message"] or "no query" in answer["message"], (method, path)

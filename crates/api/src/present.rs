@@ -99,6 +99,9 @@ pub fn attrs(version: &Version, stored: &Labels) -> Result<Attrs> {
     attrs.shift_remove(Labels::SOURCE_VARIABLE);
     attrs.shift_remove(Labels::LATER_MEANINGS);
     attrs.shift_remove(Labels::KEYS);
+    if halocline_core::dataset::is_record(&version.schema.dims) {
+        return Ok(attrs);
+    }
     // Release 0.1.0 stored a file's valid range as it was, even in packed units.
     Labels::drop_valid_range(&mut attrs);
     Labels::drop_packing(&mut attrs);

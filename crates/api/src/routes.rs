@@ -6,6 +6,7 @@ mod backups;
 mod browsers;
 mod cluster;
 pub mod contents;
+mod datasets;
 mod dates;
 mod edit;
 mod files;
@@ -111,6 +112,9 @@ pub fn router(api: Api) -> Router {
         .routes(routes!(inspect::explain))
         .routes(routes!(jobs::cancel))
         .routes(routes!(contents::contents))
+        .routes(routes!(contents::check_contents))
+        .routes(routes!(datasets::open_dataset, datasets::publish))
+        .routes(routes!(datasets::end_batch))
         .routes(routes!(files::import))
         .routes(routes!(files::export))
         .routes(routes!(backups::back_up))

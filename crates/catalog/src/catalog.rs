@@ -2,6 +2,7 @@
 
 mod access;
 mod backups;
+mod datasets;
 mod fitness;
 mod recovery;
 mod scrutiny;

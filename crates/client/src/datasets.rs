@@ -1,36 +1,51 @@
-//! Datasets. The variable `sst` of the dataset `sea` is the ordinary array `sea.sst`.
-//!
-//! The array `sea` is the dataset's *record*. Its one dimension is labelled with the variables' names,
-//! its attributes are the global ones, and its scalar coordinates are the scalar variables.
+//! Opening and writing [datasets](halocline_core::dataset).
 
-use halocline_core::{Attrs, Coord, CoordValues, DType, Labels, Region, Result, Schema, error};
+use std::time::Instant;
+
+use halocline_core::{
+    Attrs, Coord, CoordValues, DType, Error, ErrorKind, Labels, Region, Result, Schema, check_name,
+    dataset::{self, VARIABLES, array_name},
+    ensure, error,
+};
 
 use crate::{
     Call, Client, Placing, committed,
-    model::{ArrayInfo, Contents, ContentsRequest, NewUpload},
+    edit::{TRIES, make_room},
+    model::{
+        ArrayInfo, Contents, ContentsCheck, ContentsRequest, DatasetVersions, EndedBatch,
+        NewUpload, Publish,
+    },
+    request_id,
 };
 
-/// The dimension of a record.
-const VARIABLES: &str = "halocline:variables";
-
-/// A dataset's current arrays.
+/// A dataset as it was at one moment.
 pub struct Dataset {
+    /// The version of its record.
+    pub version: u64,
     /// Each variable's name, and its array.
     pub variables: Vec<(String, ArrayInfo)>,
     /// The global attributes, and the scalar variables as coordinates.
     pub labels: Labels,
 }
 
-impl Dataset {
-    /// The name of a variable's array.
-    pub fn array_name(dataset: &str, variable: &str) -> String {
-        format!("{dataset}.{variable}")
-    }
-
-    /// Whether an array is the record of a dataset.
-    pub fn is_record(array: &ArrayInfo) -> bool {
-        array.schema.dims == [VARIABLES]
-    }
+/// A write of a whole dataset, or an append to one.
+pub struct DatasetWrite {
+    /// The dataset.
+    pub name: String,
+    /// A new id, which the request of each variable's job must name.
+    pub batch: String,
+    /// The variables that are written.
+    pub variables: Vec<String>,
+    /// The global attributes, and the scalar variables as coordinates. An append keeps the old ones.
+    pub labels: Labels,
+    /// The dimension that grows, if this is an append.
+    pub append_dim: Option<String>,
+    /// How long all of the dataset stays.
+    pub ttl: Option<String>,
+    /// Whether an append may have another grid mapping.
+    pub assume_same: bool,
+    /// Whether it may replace what has any of its names.
+    pub overwrite: bool,
 }
 
 impl Client {
@@ -39,37 +54,188 @@ impl Client {
         self.json(Call::post(&["contents"]).json(request).long()).await
     }
 
-    /// The dataset that a record describes.
-    pub async fn dataset(&self, record: &ArrayInfo) -> Result<Dataset> {
-        let mut labels = self.labels(record).await?;
-        let names = labels.coords.iter().find(|it| it.name == VARIABLES);
-        let Some(CoordValues::Text(names)) = names.map(|it| it.values.clone()) else {
-            return Err(error!(Invalid, "{} is an array, and not a dataset", record.name));
-        };
-        labels.coords.retain(|it| it.dims.is_empty());
-        let mut variables = Vec::new();
-        for name in names {
-            let array = self.array(&Dataset::array_name(&record.name, &name), None).await?;
-            variables.push((name, array));
-        }
-        Ok(Dataset { variables, labels })
+    /// Refuses such files if they have changed since.
+    pub async fn check_contents(&self, request: &ContentsCheck) -> Result<()> {
+        self.bytes(Call::post(&["contents", "check"]).json(request).long()).await.map(drop)
     }
 
-    /// Commits the record of a dataset whose arrays are stored.
-    pub async fn record_dataset(
+    /// A dataset as it is now, or as the write with this number published it.
+    pub async fn dataset(&self, name: &str, version: Option<u64>) -> Result<Dataset> {
+        check_name(name)?;
+        let call = Call::get(&["datasets", name]).query_some("version", version);
+        let found: DatasetVersions = self.json(call).await?;
+        let mut labels = self.labels(&self.array(name, Some(found.record)).await?).await?;
+        let names = dataset::variables(&labels).unwrap_or_default().to_vec();
+        labels.coords.retain(|it| it.dims.is_empty());
+        let mut variables = Vec::new();
+        for (own, version) in names.into_iter().zip(found.variables) {
+            let array = self.array(&array_name(name, &own), Some(version)).await?;
+            variables.push((own, array));
+        }
+        Ok(Dataset { version: found.record, variables, labels })
+    }
+
+    /// Makes all of a write current at once, and starts it again if another writer gets in first.
+    ///
+    /// `draft` runs a job of the write's batch for each of its variables, and gives their results in
+    /// that order. After an error or an interrupt, call [`Client::end_batch`].
+    pub async fn write_dataset<E, F>(
         &self,
-        name: &str,
-        variables: Vec<String>,
-        mut labels: Labels,
-        (ttl, overwrite): (Option<String>, bool),
-    ) -> Result<()> {
+        write: &DatasetWrite,
+        mut draft: impl FnMut() -> F,
+    ) -> Result<Dataset, E>
+    where
+        E: From<Error>,
+        F: Future<Output = Result<Vec<ArrayInfo>, E>>,
+    {
+        let mut losses = 0;
+        loop {
+            let start = Instant::now();
+            let basis = match &write.append_dim {
+                Some(dim) => Basis::Stored(self.to_append_to(write, dim).await?),
+                None => Basis::Record(self.draft_record(write).await?),
+            };
+            let drafts = draft().await?;
+            match self.publish(write, basis, drafts).await {
+                Err(cause) if cause.kind == ErrorKind::Conflict && losses + 1 < TRIES => {}
+                outcome => return Ok(outcome?),
+            }
+            self.end_batch(&write.batch).await?;
+            make_room(start, losses).await;
+            losses += 1;
+        }
+    }
+
+    /// Stops a write for good, and frees its space. Gives the dataset's version if that is too late.
+    pub async fn end_batch(&self, batch: &str) -> Result<Option<u64>> {
+        let call = Call::new(reqwest::Method::DELETE, &["batches", batch]).once();
+        Ok(self.json::<EndedBatch>(call).await?.published.map(|it| it.record))
+    }
+
+    /// The stored dataset, unless the append has another grid mapping or would put it out of step.
+    async fn to_append_to(&self, write: &DatasetWrite, dim: &str) -> Result<Dataset> {
+        let (name, stored) = (&write.name, self.dataset(&write.name, None).await?);
+        if !write.assume_same {
+            let [own, due] = [&write.labels, &stored.labels]
+                .map(|it| halocline_formats::Mappings::of(it.coords.iter().map(|it| &it.attrs)));
+            own.check(&due).map_err(|cause| {
+                cause.reworded(|it| format!("the append does not fit {name}: its {it}"))
+            })?;
+        }
+        let is_listed = |own: &&String| stored.variables.iter().any(|it| it.0 == **own);
+        if let Some(other) = write.variables.iter().find(|it| !is_listed(it)) {
+            return Err(error!(
+                Invalid,
+                "the dataset {name} has no variable {other:?}; append only those that it has"
+            ));
+        }
+        let lengths = stored.variables.iter().filter_map(|(own, ArrayInfo { schema, .. })| {
+            Some((own, schema.shape[schema.dims.iter().position(|it| it == dim)?]))
+        });
+        let (given, rest): (Vec<_>, Vec<_>) =
+            lengths.partition(|it| write.variables.contains(it.0));
+        // A variable that has been appended to by itself may wait for the others to catch up.
+        let longest = given.iter().map(|it| it.1).max();
+        let lacking =
+            Vec::from_iter(rest.iter().filter(|it| Some(it.1) <= longest).map(|it| &**it.0));
+        ensure!(
+            lacking.is_empty(),
+            Invalid,
+            "the append lacks {}, which the dataset {name} has along {dim}; give every such \
+             variable, or append to the array {name}.VARIABLE alone",
+            lacking.join(", ")
+        );
+        if let Some((short, length)) = given.iter().find(|it| Some(it.1) < longest) {
+            return Err(error!(
+                Invalid,
+                "{name}.{short} has only {length} steps along {dim}, and others have more; \
+                 append what it lacks first"
+            ));
+        }
+        Ok(stored)
+    }
+
+    /// Checks the names of a whole write, and gives that of its record's draft.
+    async fn draft_record(&self, write: &DatasetWrite) -> Result<String> {
+        let DatasetWrite { name, variables, overwrite, .. } = write;
+        let arrays = Vec::from_iter(variables.iter().map(|it| array_name(name, it)));
+        arrays.iter().try_for_each(|it| check_name(it))?;
+        if !overwrite {
+            for array in [name].into_iter().chain(&arrays) {
+                self.check_free(array).await?;
+            }
+        }
         let (dims, count) = (vec![VARIABLES.to_owned()], variables.len() as u64);
         let schema = Schema::new(dims.clone(), DType::UInt8, &[count], vec![count])?;
-        let values = CoordValues::Text(variables);
+        let (mut labels, values) = (write.labels.clone(), CoordValues::Text(variables.clone()));
         labels.coords.push(Coord { name: VARIABLES.into(), dims, values, attrs: Attrs::new() });
-        let request = Self::new_upload(name, &Placing::default(), &schema, labels);
-        let upload = self.open_upload(&NewUpload { ttl, overwrite, ..request }).await?;
+        let request = NewUpload {
+            ttl: write.ttl.clone(),
+            overwrite: *overwrite,
+            batch: Some(write.batch.clone()),
+            ..Self::new_upload(name, &Placing::default(), &schema, labels)
+        };
+        let upload = self.open_upload(&request).await?;
         let zeros = |part: &Region| Ok(vec![0; part.cells() as usize]);
-        committed(&self.upload(upload, zeros, |_| {}).await?).map(drop)
+        Ok(committed(&self.upload(upload, zeros, |_| {}).await?)?.name.clone())
     }
+
+    async fn check_free(&self, name: &str) -> Result<()> {
+        match self.array(name, None).await {
+            Err(cause) if matches!(cause.kind, ErrorKind::NotFound | ErrorKind::Gone) => Ok(()),
+            Err(cause) => Err(cause),
+            Ok(_) => Err(error!(
+                Conflict,
+                "{name} exists; add to it with --append-dim, or replace it with --overwrite \
+                 (append_dim and overwrite=True in Python)"
+            )),
+        }
+    }
+
+    /// Nothing is asked after the commit, so no error can follow it.
+    async fn publish(
+        &self,
+        write: &DatasetWrite,
+        basis: Basis,
+        written: Vec<ArrayInfo>,
+    ) -> Result<Dataset> {
+        let mut drafts = Vec::from_iter(written.iter().map(|it| it.name.clone()));
+        let written = Vec::from_iter(write.variables.iter().cloned().zip(written));
+        let (onto, mut variables, labels) = match basis {
+            Basis::Record(draft) => {
+                drafts.push(draft);
+                (None, written, write.labels.clone())
+            }
+            Basis::Stored(Dataset { version, variables, labels }) => {
+                let newest = |old: (String, ArrayInfo)| {
+                    written.iter().find(|it| it.0 == old.0).cloned().unwrap_or(old)
+                };
+                (Some(version), variables.into_iter().map(newest).collect(), labels)
+            }
+        };
+        let request = Publish {
+            request_id: request_id(),
+            batch: write.batch.clone(),
+            variables: variables.iter().map(|it| it.0.clone()).collect(),
+            drafts,
+            onto,
+            ttl: write.ttl.clone(),
+        };
+        let made: DatasetVersions =
+            self.json(Call::post(&["datasets", &write.name]).json(&request)).await?;
+        for ((own, array), version) in variables.iter_mut().zip(made.variables) {
+            if write.variables.contains(own) {
+                (array.name, array.version) = (array_name(&write.name, own), version);
+            }
+        }
+        Ok(Dataset { version: made.record, variables, labels })
+    }
+}
+
+/// What says which variables a write's dataset has.
+enum Basis {
+    /// The name of its new record's draft.
+    Record(String),
+    /// What it appends to.
+    Stored(Dataset),
 }

@@ -7,7 +7,7 @@ use halocline_core::ErrorKind;
 use crate::model::{Job, Where};
 
 /// One of the writers wins each round, so this many can race.
-const TRIES: u32 = 100;
+pub(crate) const TRIES: u32 = 100;
 
 /// Where new cells go. By default they are the whole of the name's next version.
 #[derive(Clone, Debug, Default)]
@@ -40,9 +40,13 @@ where
         if job.error.as_ref().is_none_or(|it| it.kind != ErrorKind::Conflict) {
             return Ok(job);
         }
-        // The more often it has lost, the more writers there are to make room for.
-        let turns = fastrand::f64() * f64::from(losses.min(16));
-        tokio::time::sleep(start.elapsed().mul_f64(turns)).await;
+        make_room(start, losses).await;
     }
     write().await
+}
+
+/// Pauses after a lost try. The more often a writer has lost, the more others there are.
+pub(crate) async fn make_room(start: Instant, losses: u32) {
+    let turns = fastrand::f64() * f64::from(losses.min(16));
+    tokio::time::sleep(start.elapsed().mul_f64(turns)).await;
 }

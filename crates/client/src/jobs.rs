@@ -29,6 +29,7 @@ impl Client {
             protect: Protect::Auto,
             ttl: None,
             overwrite: false,
+            batch: None,
         }
     }
 

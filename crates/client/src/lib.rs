@@ -39,7 +39,7 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 use call::Call;
 pub use cluster::{Cluster, Node};
-pub use datasets::Dataset;
+pub use datasets::{Dataset, DatasetWrite};
 pub use edit::{Placing, retry_conflicts};
 pub use encode::Cells;
 pub use export::{Chosen, Destination, ExportFormat};

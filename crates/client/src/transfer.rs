@@ -83,6 +83,7 @@ impl Client {
             assume_same: false,
             key: None,
             overwrite: false,
+            batch: None,
         }
     }
 

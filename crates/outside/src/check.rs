@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use halocline_core::{Digest, Result, error};
 use halocline_engine::Witnesses;
-use halocline_formats::Question;
+use halocline_formats::{Question, Wanted};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
@@ -43,6 +43,8 @@ pub(crate) enum Check {
     Headers { question: Question, paths: Vec<PathBuf>, fingerprints: Vec<Digest> },
     /// Joins headers, which are compressed lists in the order of their files.
     Join { question: Question, headers: Vec<Bytes> },
+    /// Lists the variables of files that are in these states.
+    Contents { paths: Vec<PathBuf>, states: Vec<String>, wanted: Wanted },
 }
 
 impl Gateway {
@@ -86,6 +88,9 @@ impl Gateway {
                     header.check_files(earlier)?;
                 }
                 Ok(Digest::of_value(&headers))
+            }
+            Check::Contents { paths, states, wanted } => {
+                Ok(self.read_contents(paths, states, wanted).await?.1)
             }
             Check::Join { question, headers } => Ok(self.join(question, headers).await?.1),
         }

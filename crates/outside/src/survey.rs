@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{TryStreamExt, try_join};
-use halocline_core::{Result, ensure};
+use halocline_core::{Digest, Result, ensure};
 use halocline_engine::Engine;
 use halocline_formats::{
     Contents, Question, Survey, Wanted,
@@ -19,6 +19,7 @@ use halocline_formats::{
 
 use crate::{
     Gateway,
+    check::Check,
     gateway::Work,
     import::{compress, decompress},
 };
@@ -50,7 +51,40 @@ impl Gateway {
     ) -> Result<Contents> {
         let paths = self.find(engine, user, sources).await?;
         let first = paths.first().cloned().unwrap_or_default();
-        self.search(&first, move |files| Contents::of(files, paths, wanted)).await
+        let (all, variables) = (paths.clone(), wanted.variables.clone());
+        let states =
+            self.search(&first, move |files| Contents::states(files, &all, &variables)).await?;
+        let own = self.read_contents(paths.clone(), states.clone(), wanted.clone());
+        self.confirm(Check::Contents { paths, states, wanted }, own).await
+    }
+
+    /// The contents of files that are still in these states, and their hash.
+    pub(crate) async fn read_contents(
+        &self,
+        paths: Vec<PathBuf>,
+        states: Vec<String>,
+        wanted: Wanted,
+    ) -> Result<(Contents, Digest)> {
+        let first = paths.first().cloned().unwrap_or_default();
+        let reading = self.search(&first, move |files| {
+            let found = Contents::of(files, paths, states, &wanted)?;
+            Contents::check_states(files, &found.files, &wanted.variables, &found.states)?;
+            let hash = Digest::of_value(&found);
+            Ok((found, hash))
+        });
+        reading.await
+    }
+
+    /// Refuses a file that has changed since its [`contents`](Self::contents) were read.
+    pub async fn check_states(
+        &self,
+        paths: Vec<PathBuf>,
+        variables: Vec<String>,
+        states: Vec<String>,
+    ) -> Result<()> {
+        let first = paths.first().cloned().unwrap_or_default();
+        self.search(&first, move |files| Contents::check_states(files, &paths, &variables, &states))
+            .await
     }
 
     /// What this node finds, and for a pattern what others do.

@@ -6,6 +6,7 @@ mod access;
 mod arrays;
 mod backups;
 mod cluster;
+mod datasets;
 mod files;
 mod hardware;
 mod inspect;
@@ -27,7 +28,10 @@ pub use backups::{Backup, NewBackup, RestoreBackup};
 pub use cluster::{
     DeadNode, FailedDisk, Health, Node, NodeId, Outlook, Phase, Racks, Status, Suspicion,
 };
-pub use files::{Contents, ContentsRequest, Export, FileVariable, NewExport, NewImport};
+pub use datasets::{DatasetVersions, EndedBatch, Publish};
+pub use files::{
+    Contents, ContentsCheck, ContentsRequest, Export, FileVariable, NewExport, NewImport,
+};
 pub use hardware::{DiskTest, NodeTiming, NodeUsage};
 pub use inspect::{Bricks, Explanation, NodeTime, Span};
 pub use jobs::{

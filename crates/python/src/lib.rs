@@ -7,7 +7,7 @@ mod runtime;
 
 use std::{mem::ManuallyDrop, path::PathBuf, process, sync::Arc, time::Duration};
 
-use halocline_client::{Destination, ExportFormat, retry_conflicts};
+use halocline_client::{Dataset, DatasetWrite, Destination, ExportFormat, retry_conflicts};
 use halocline_core::{Canvas, Packing, Region, Result, Step, ensure, error};
 use halocline_protocol::{
     Tiler,
@@ -65,6 +65,27 @@ struct Export {
     dataset: Option<Labels>,
     format: ExportFormat,
     overwrite: bool,
+}
+
+#[derive(Deserialize)]
+struct WriteDataset {
+    name: String,
+    batch: String,
+    variables: Vec<String>,
+    labels: Labels,
+    append_dim: Option<String>,
+    ttl: Option<String>,
+    assume_same: bool,
+    overwrite: bool,
+}
+
+/// An exception, which an error of the client can become.
+struct Raised(PyErr);
+
+impl From<halocline_core::Error> for Raised {
+    fn from(error: halocline_core::Error) -> Self {
+        Self(exception(error))
+    }
 }
 
 #[pymethods]
@@ -144,6 +165,42 @@ impl Client {
         Ok(record(&wait(py, self.client.finish_upload(job, hashes))?))
     }
 
+    /// Writes a dataset, and gives its variables and labels. `draft` gives the results of its jobs.
+    fn write_dataset(&self, py: Python<'_>, request: &[u8], draft: Py<PyAny>) -> PyResult<String> {
+        let WriteDataset {
+            name,
+            batch,
+            variables,
+            labels,
+            append_dim,
+            ttl,
+            assume_same,
+            overwrite,
+        } = parse(request).map_err(exception)?;
+        let labels = labels.try_into().map_err(exception)?;
+        let write = DatasetWrite {
+            name,
+            batch,
+            variables,
+            labels,
+            append_dim,
+            ttl,
+            assume_same,
+            overwrite,
+        };
+        let attempt = || async {
+            let results = call_back(&draft).map_err(Raised)?;
+            Ok::<_, Raised>(parse(results.as_bytes())?)
+        };
+        let written = async { self.client.write_dataset(&write, attempt).await.map_err(|it| it.0) };
+        run(py, written).map(described)
+    }
+
+    /// A dataset's variables and labels.
+    fn dataset(&self, py: Python<'_>, name: &str, version: Option<u64>) -> PyResult<String> {
+        wait(py, self.client.dataset(name, version)).map(described)
+    }
+
     /// Exports selections to a path on this machine, or has the nodes export to a URL.
     fn export(&self, py: Python<'_>, request: &[u8], path: PathBuf) -> PyResult<()> {
         wait(py, async {
@@ -162,14 +219,17 @@ impl Client {
 /// Calls `write`, which gives a job's record, until that job does not end in a conflict.
 #[pyfunction]
 fn until_unmoved(py: Python<'_>, write: Py<PyAny>) -> PyResult<String> {
-    let attempt = || async {
-        // `write` calls the client in its turn, which may not happen inside a future.
-        let record = tokio::task::block_in_place(|| {
-            Python::attach(|py| write.call0(py)?.extract::<String>(py))
-        })?;
-        parse::<Job>(record.as_bytes()).map_err(exception)
-    };
+    let attempt = || async { parse::<Job>(call_back(&write)?.as_bytes()).map_err(exception) };
     Ok(record(&run(py, retry_conflicts(attempt))?))
+}
+
+/// The function calls the client in its turn, which may not happen inside a future.
+fn call_back(function: &Py<PyAny>) -> PyResult<String> {
+    tokio::task::block_in_place(|| Python::attach(|py| function.call0(py)?.extract(py)))
+}
+
+fn described(Dataset { variables, labels, .. }: Dataset) -> String {
+    serde_json::to_string(&(variables, Labels::from(labels))).expect("plain data always serialises")
 }
 
 fn record(job: &Job) -> String {

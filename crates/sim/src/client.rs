@@ -119,6 +119,7 @@ impl<'a> Client<'a> {
             reuse,
             ttl: None,
             overwrite: Overwrite::Always,
+            batch: None,
             work,
         };
         let send = async || {

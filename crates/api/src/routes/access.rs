@@ -196,6 +196,7 @@ pub async fn url(
     let request = identify(token, which.request_id, &(&name, which.version, life))?;
     let (version, clock_ms) =
         tokio::try_join!(catalog.open(&name, which.version), catalog.clock_ms())?;
+    halocline_core::dataset::check_has_cells(&name, &version.schema.dims)?;
     // If the version cannot be a Zarr group, say so now, where the whole message is seen.
     zarr::view(&api, &version).await?;
     let id = request.map_or_else(|| fastrand::u64(..), |it| it.number() as u64);

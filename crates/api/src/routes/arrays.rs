@@ -157,6 +157,7 @@ pub struct ReadCells {
 impl Read {
     /// Where the box lies in the version's grid.
     pub fn region(&self, version: &Version) -> Result<Region> {
+        halocline_core::dataset::check_has_cells(&version.name, &version.schema.dims)?;
         let shape = version.schema.shown().region.shape();
         let whole = Region::of_shape(&shape);
         let ranges = self.ranges.as_ref().map_or(Ok(Ranges::from(&whole)), |text| text.parse())?;
@@ -260,7 +261,7 @@ pub async fn remove(
     Ok(done(act(&api, &user, &request_id, Act::Remove { name, purge }).await?))
 }
 
-/// Re-reads and checks every copy of a version, and queues what is damaged for repair.
+/// Re-reads and checks every copy of a version or a dataset, and queues what is damaged for repair.
 #[utoipa::path(post, path = "/v1/arrays/{name}/verify", params(("name" = String, Path), Which),
     responses((status = OK, body = Verification)))]
 pub async fn verify(
@@ -269,12 +270,20 @@ pub async fn verify(
     Query(which): Query<Which>,
 ) -> Reply<Json<Verification>> {
     let version = api.catalog().open(&name, which.version).await?;
-    let found = api.engine.replicator().verify(&version).await?;
-    Ok(Json(Verification {
-        bricks: found.bricks,
-        copies_good: found.copies_good,
-        copies_damaged: found.copies_damaged,
-        copies_unreachable: found.copies_unreachable,
-        bricks_lost: found.bricks_lost,
-    }))
+    let mut all = Verification {
+        bricks: 0,
+        copies_good: 0,
+        copies_damaged: 0,
+        copies_unreachable: 0,
+        bricks_lost: 0,
+    };
+    for version in super::datasets::with_variables(&api, version).await? {
+        let found = api.engine.replicator().verify(&version).await?;
+        all.bricks += found.bricks;
+        all.copies_good += found.copies_good;
+        all.copies_damaged += found.copies_damaged;
+        all.copies_unreachable += found.copies_unreachable;
+        all.bricks_lost += found.bricks_lost;
+    }
+    Ok(Json(all))
 }

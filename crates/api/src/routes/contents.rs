@@ -9,7 +9,7 @@ use crate::{
     Api,
     extract::{LARGE_JSON, Payload},
     failure::Reply,
-    model::{Contents, ContentsRequest, FileVariable},
+    model::{Contents, ContentsCheck, ContentsRequest, FileVariable},
 };
 
 /// Lists the variables of the first of some files, so that each can be imported.
@@ -26,24 +26,59 @@ pub async fn contents(
     Ok(Json(listed(found.await?)))
 }
 
+/// Refuses files that have changed since their variables were listed.
+#[utoipa::path(post, path = "/v1/contents/check", request_body = ContentsCheck,
+    responses((status = OK, body = Object)))]
+pub async fn check_contents(
+    State(api): State<Api>,
+    Payload(request, room): Payload<ContentsCheck, LARGE_JSON>,
+) -> Reply<Json<serde_json::Value>> {
+    drop(room);
+    let ContentsCheck { files, states, variables } = request;
+    files.iter().try_for_each(|file| check_url(&file.to_string_lossy()))?;
+    api.gateway.check_states(files, variables, states).await?;
+    Ok(Json(serde_json::json!({})))
+}
+
 /// What a request asks of files, wherever they are read.
 pub fn wanted(request: &ContentsRequest) -> Wanted {
-    let ContentsRequest { variables, concat_dim: dim, allow_unwritten, unverified, .. } =
-        request.clone();
+    let ContentsRequest {
+        variables,
+        concat_dim: dim,
+        allow_unwritten,
+        unverified,
+        no_valid_range,
+        ..
+    } = request.clone();
     Wanted {
         variables,
-        question: Question { dim, allow_unwritten, unverified, ..Question::default() },
+        question: Question {
+            dim,
+            no_valid_range,
+            allow_unwritten,
+            unverified,
+            ..Question::default()
+        },
     }
 }
 
 /// The answer to that.
 pub fn listed(found: halocline_formats::Contents) -> Contents {
-    let variable =
-        |Listed { name, dims, is_bounds, file }| FileVariable { name, dims, is_bounds, file };
+    let variable = |Listed { name, dims, coords, is_bounds, file }| FileVariable {
+        name,
+        dims,
+        coords,
+        is_bounds,
+        file,
+    };
     Contents {
         variables: found.variables.into_iter().map(variable).collect(),
         labels: found.labels.into(),
         left_out: found.left_out,
         concat_dim: found.dim,
+        files: found.files,
+        masked: found.masked,
+        varying: found.varying,
+        states: found.states,
     }
 }

@@ -33,10 +33,11 @@ pub struct Aim {
 
 /// The version that an append or a region write starts from.
 pub async fn base(api: &Api, name: &str) -> Result<Version> {
-    api.catalog().open(name, None).await.map_err(|cause| match cause.kind {
+    let base = api.catalog().open(name, None).await.map_err(|cause| match cause.kind {
         ErrorKind::NotFound => error!(NotFound, "{cause}; store its first part as a new array"),
         _ => cause,
-    })
+    })?;
+    halocline_core::dataset::check_has_cells(name, &base.schema.dims).map(|()| base)
 }
 
 /// What a version remembers of its sources without showing it.

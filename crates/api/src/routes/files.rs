@@ -48,6 +48,7 @@ pub async fn import(
     let trust_checks_within = trust_if_given(request.trust_checks_within.as_deref())?;
     let ttl = ttl_if_given(request.ttl.clone())?;
     let (body, overwrite) = (hash_as_json(&request), Overwrite::asked(request.overwrite));
+    let batch = request.batch.clone();
     let prepared = prepare(&api, &user, request).await;
     let order = Order {
         user,
@@ -59,6 +60,7 @@ pub async fn import(
         protect: Protect::Auto,
         ttl,
         overwrite,
+        batch,
     };
     let job = order.place(&api, prepared).await?;
     wait.on_new(&api, job).await
@@ -94,6 +96,7 @@ async fn prepare(api: &Api, user: &User, request: NewImport) -> Result<(Origin, 
     let Import { op, schema, mut labels, files, variable: found, has_range, absent_chunks } =
         api.gateway.plan(&api.engine, &user.name, &sources, question).await?;
     let schema = schema.rechunked(chunks.iter().map(|(dim, &cells)| (dim.as_str(), cells)))?;
+    labels.coords.retain(|it| !request.drop_coords.contains(&it.name));
     if !chunks.is_empty() {
         ExportedGrid::take(&mut labels.attrs);
     }
@@ -127,6 +130,7 @@ pub async fn export(
 ) -> Reply<Json<Export>> {
     check_url(&url)?;
     let version = api.catalog().open(&source, Some(version)).await?;
+    halocline_core::dataset::check_has_cells(&source, &version.schema.dims)?;
     let (bytes_total, labelled, node) = (version.schema.bytes(), version.clone(), api.clone());
     let labels = async move {
         let stored = node.catalog().labels(&labelled.labels).await?;

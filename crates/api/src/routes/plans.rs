@@ -163,6 +163,7 @@ async fn prepare_on(
     }
     let mut versions: Vec<Version> = Vec::new();
     for version in opened {
+        halocline_core::dataset::check_has_cells(&version.name, &version.schema.dims)?;
         if !versions.iter().any(|own| (&own.name, own.number) == (&version.name, version.number)) {
             versions.push(version);
         }

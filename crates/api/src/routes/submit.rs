@@ -39,6 +39,7 @@ pub struct Order {
     pub protect: Protect,
     pub ttl: Option<Ttl>,
     pub overwrite: Overwrite,
+    pub batch: Option<String>,
 }
 
 impl Order {
@@ -66,6 +67,7 @@ impl Order {
             protect,
             ttl,
             overwrite,
+            batch,
         } = self;
         check_request_id(&request_id)?;
         check_name(&output)?;
@@ -75,7 +77,9 @@ impl Order {
             Err(error) => return api.engine.coordinator().refuse(&user, &request_id, error).await,
         };
         let description = history::description(origin, work.sources(), &output);
+        let batch = batch.map(|it| super::datasets::batch_of(&user, &it));
         let request = Request {
+            batch,
             request_id,
             body,
             user,
@@ -204,6 +208,7 @@ pub async fn submit(
         protect,
         ttl,
         overwrite,
+        batch,
     } = submit;
     let ttl = ttl_if_given(ttl)?;
     output.as_deref().map(check_output).transpose()?;
@@ -222,6 +227,7 @@ pub async fn submit(
         protect,
         ttl,
         overwrite,
+        batch,
     };
     let job = order.place(&api, prepared).await?;
     drop(room);
@@ -256,6 +262,7 @@ pub async fn generate(
         protect: Protect::Auto,
         ttl,
         overwrite,
+        batch: None,
     };
     let job = order.place(&api, prepared).await?;
     drop(room);
@@ -283,6 +290,9 @@ pub async fn resubmit(
             Invalid,
             "job {id} is part of a restore; run `halocline restore-backup` again"
         )),
+        _ if first.batch.is_some() => {
+            Err(error!(Invalid, "job {id} is part of the write of a dataset; write that again"))
+        }
         Origin::Derive { steps_left_out: true, .. } => {
             Err(error!(Gone, "the steps of job {id} were too large to keep; submit its plan again"))
         }
@@ -314,6 +324,7 @@ pub async fn resubmit(
         protect,
         ttl,
         overwrite,
+        batch: None,
     };
     let job = order.place(&api, prepared).await?;
     drop(room);

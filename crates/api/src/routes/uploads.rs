@@ -3,8 +3,8 @@
 use axum::{Extension, Json, body::Body, extract::State};
 use halocline_catalog::{JobState, Overwrite, User};
 use halocline_core::{
-    Attrs, BrickId, Digest, JobId, Key, Labels, Op, Packing, Protect, Result, ensure, error,
-    limits, panics,
+    Attrs, BrickId, Digest, JobId, Key, Labels, Op, Packing, Protect, Result, dataset, ensure,
+    error, limits, panics,
 };
 use halocline_engine::{Progress, TILES_BYTES, Work};
 use serde::Deserialize;
@@ -52,14 +52,17 @@ pub async fn create_upload(
         overwrite,
         ttl,
         trust_checks_within,
+        batch,
     } = upload;
     check_output(&output)?;
     let trust_checks_within = trust_if_given(trust_checks_within.as_deref())?;
     let ttl = ttl_if_given(ttl)?;
     let schema = new_schema(dims, dtype, &shape, chunks)?;
+    // A dataset's global attributes describe no cells.
+    let checked = labels.coords.len() + usize::from(!dataset::is_record(&schema.dims));
     let (texts, hash, labels) = blocking(move || -> Result<_> {
         let attrs = labels.coords.iter().map(|coord| &coord.attrs).chain([&labels.attrs]);
-        attrs.clone().try_for_each(Labels::check_decoded)?;
+        attrs.clone().take(checked).try_for_each(Labels::check_decoded)?;
         let hash = hash_as_json(&Vec::from_iter(attrs));
         Ok((attribute_texts(&json)?, hash, labels.try_into()?))
     })
@@ -80,6 +83,7 @@ pub async fn create_upload(
         protect: Protect::Auto,
         ttl,
         overwrite,
+        batch,
     };
     let job = order.place(&api, prepared).await?;
     let parts = match job.state {

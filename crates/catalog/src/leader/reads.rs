@@ -79,6 +79,10 @@ impl Service {
             Query::UsageByName(it) => reply(it, |it| Ok(usage_page(state, it, clock_ms))),
             Query::Rehearse(it) => reply(it, |it| state.rehearse(&it.user, &it.pruning)),
 
+            Query::Dataset(it) => {
+                reply(it, |it| state.dataset(&it.name, it.number, it.cells, &it.variables))
+            }
+
             Query::Pinned(it) => reply(it, |it| state.pinned(it.id, it.after)),
             Query::Revived(it) => reply(it, |it| Ok(state.revived(&it.name, it.backup))),
             Query::Restore(it) => reply(it, |it| Ok(state.restore_record(it.id).cloned())),

@@ -127,6 +127,10 @@ pub struct Submission {
     /// works it out, so that no voter's state depends on how its release hashes an operator.
     #[serde(default)]
     pub precedent_key: Option<Digest>,
+    /// The batch that it is a part of. Its commit then makes a *draft*, which has no name until
+    /// a [`Publication`](crate::Publication) gives it one.
+    #[serde(default)]
+    pub batch: Option<Digest>,
 }
 
 /// Which [archives](Version::is_archive) a job has its user's leave to replace.

@@ -85,6 +85,10 @@ pub enum Act {
         #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "given")]
         default_quota: Option<Quota>,
     },
+    /// Makes a dataset's drafts current, all or none.
+    Publish(crate::Publication),
+    /// Cancels a batch's jobs, and drops its drafts.
+    Abandon { batch: halocline_core::Digest },
 }
 
 /// MessagePack writes `None` and `Some(None)` alike, so a quota that is not given is left out.
@@ -101,6 +105,8 @@ pub enum Acted {
     Restored(Box<Version>),
     /// It dropped these.
     Pruned(Pruned),
+    /// Its batch has been published, as these.
+    Published(crate::DatasetVersions),
 }
 
 /// Which versions to drop. A current version is never one.

@@ -47,8 +47,14 @@ impl State {
         match act {
             Act::Remove { name, purge } => self.remove(user, &name, purge, wall_ms)?,
             Act::Restore { name, number, ttl } => {
-                let version = self.restore(user, &name, number, ttl, wall_ms)?;
+                let version = self.restore_whole(user, &name, number, ttl, wall_ms)?;
                 return Ok(Acted::Restored(Box::new(version)));
+            }
+            Act::Publish(it) => {
+                return self.publish_dataset(user, &it, wall_ms).map(Acted::Published);
+            }
+            Act::Abandon { batch } => {
+                return Ok(self.end_batch(batch, wall_ms).map_or(Acted::Done, Acted::Published));
             }
             Act::SetTtl { name, ttl } => self.set_ttl(user, &name, ttl)?,
             Act::Prune(pruning) => return self.prune(user, &pruning).map(Acted::Pruned),
@@ -111,7 +117,7 @@ impl State {
 
     /// Makes an old version current again. No data moves, because the new version refers to the old
     /// one's shards, which are still being kept and repaired.
-    fn restore(
+    pub(super) fn restore(
         &mut self,
         user: &User,
         name: &str,

@@ -91,6 +91,13 @@ impl State {
             Act::Prune(pruning) if self.rehearse(user, pruning).is_ok_and(|it| it.versions > 0) => {
                 Burden::Needed
             }
+            Act::Abandon { batch } if self.is_open_batch(*batch) => Burden::Needed,
+            // It ends jobs that have been admitted, as a commit does.
+            Act::Publish(it)
+                if self.is_open_batch(it.batch) && self.check_publication(user, it).is_ok() =>
+            {
+                Burden::Needed
+            }
             // A restore copies its version's record, which matters only if that is large.
             Act::Restore { name, number, .. } => {
                 let kept = self.versions(name, number.map_or(0, |number| number.saturating_sub(1)));

@@ -163,8 +163,8 @@ impl State {
         let cells = StageId { job: id, index: submission.program.stages.len() as u32 - 1 };
         let sizes = Sizes::of(shards, &stripes, |shard| shard.stored_bytes);
         let version = Version {
-            name: submission.output.clone(),
-            number: self.next_number(&submission.output),
+            name: submission.first_name(),
+            number: self.next_number(&submission.first_name()),
             schema: submission.program.output.clone(),
             layout: submission.layout.clone(),
             cells,
@@ -186,7 +186,8 @@ impl State {
         let charge = self.with_rims(version.charge(), &version.layout, is_computed);
         let entry = Entry { cells, restored: None, charge, is_computed, superseded_ms: None };
         let expires_ms = self.deadline_of(submission);
-        if let Some((number, bytes)) = self.overlap(submission, shards, &stripes) {
+        let overlap = self.overlap(submission, shards, &stripes);
+        if let (Some((number, bytes)), None) = (overlap, submission.batch) {
             self.amend(&version.name, |name| name.discharge(number, bytes));
         }
         let job = self.jobs[&id].clone();
@@ -209,9 +210,12 @@ impl State {
         let replaced = self.versions.insert(cells, Arc::new(stored));
         assert!(replaced.is_none(), "job {id} committed twice");
         self.note_precedent(cells);
-        match &job.submission.revival {
-            Some(revival) => self.revive(&version, entry, revival),
-            None => self.publish(&version, entry, expires_ms),
+        match (&job.submission.revival, job.submission.batch) {
+            (Some(revival), _) => self.revive(&version, entry, revival),
+            (_, Some(batch)) => {
+                self.keep_draft(batch, &version, entry, overlap.map_or(0, |it| it.1))
+            }
+            _ => self.publish(&version, entry, expires_ms),
         }
         self.end(id, JobState::Committed(Box::new(version)), wall_ms);
     }

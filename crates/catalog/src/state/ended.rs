@@ -18,6 +18,8 @@ const LARGE_BYTES: usize = 64 << 20;
 const ABSENT_BODY_BYTES: usize = 6;
 /// The same for an empty list of [cleared nodes](crate::Scrutiny::cleared).
 const NONE_CLEARED_BYTES: usize = 9;
+/// The same for a job that is in no batch.
+const NO_BATCH_BYTES: usize = 7;
 /// And for each formula that has no layout of its own.
 const NO_LAYOUT_BYTES: usize = 8;
 
@@ -40,6 +42,7 @@ impl State {
         }
         let job = &self.jobs[&id];
         let absent = if job.submission.body.is_none() { ABSENT_BODY_BYTES } else { 0 };
+        let absent = absent + if job.submission.batch.is_none() { NO_BATCH_BYTES } else { 0 };
         let formulas = job.submission.program.stages.iter().filter_map(|stage| stage.formula());
         let absent = absent + NO_LAYOUT_BYTES * formulas.filter(|it| it.layout.is_none()).count();
         let (bytes, ended) =

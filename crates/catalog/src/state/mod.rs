@@ -17,6 +17,8 @@ mod census;
 pub(crate) mod change;
 mod command;
 mod commit;
+mod datasets;
+mod drafts;
 mod drains;
 mod ended;
 mod expiry;
@@ -124,6 +126,9 @@ pub(crate) struct State {
     /// The number of the newest result that has no name.
     last_unnamed: u64,
     acts: recent::Recent<Result<Acted>>,
+    /// What the latest batches have published.
+    #[serde(skip_serializing_if = "recent::Recent::is_empty")]
+    published: recent::Recent<crate::DatasetVersions>,
     labels: labels::Pieces,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pins: BTreeMap<Digest, pins::Pin>,

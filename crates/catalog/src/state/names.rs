@@ -9,7 +9,9 @@ use std::{
 use halocline_core::{Error, Result, StageId, Stripe, ensure, error, is_unnamed};
 use serde::{Deserialize, Serialize};
 
-use super::{State, revivals::LastRevival, shard_table::ShardTable};
+use super::{
+    State, datasets::Members, drafts::Draft, revivals::LastRevival, shard_table::ShardTable,
+};
 use crate::{Located, Version};
 
 /// The record of a name. It stays after the name is removed, so that version numbers are never
@@ -29,6 +31,12 @@ pub(super) struct Name {
     /// A cluster that the name was restored from may have used any of its numbers up to this.
     #[serde(default)]
     pub floor: u64,
+    /// What it is to become, if it is a draft.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub draft: Option<Box<Draft>>,
+    /// What was published with each readable version that is a dataset's record.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub members: BTreeMap<u64, Arc<Members>>,
 }
 
 /// A readable version.
@@ -137,6 +145,7 @@ impl State {
     pub(super) fn expire(&mut self, name: &str, number: u64) {
         let entry = self.amend(name, |name| {
             name.discharge(number, u64::MAX);
+            name.members.remove(&number);
             name.readable.remove(&number).expect("it was just discharged")
         });
         let since_ms = entry.superseded_ms.expect("a current version never expires");

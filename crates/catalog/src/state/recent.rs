@@ -24,6 +24,10 @@ impl<T> Recent<T> {
         self.answers.get(&request)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.answers.is_empty()
+    }
+
     pub fn answers_mut(&mut self) -> impl Iterator<Item = &mut T> {
         self.answers.values_mut()
     }

@@ -71,7 +71,9 @@ impl State {
         while let Some((deadline_ms, name)) = self.expiring.first().cloned()
             && deadline_ms <= self.clock_ms
         {
-            self.lapse(&name);
+            if !self.reprieve_draft(&name) {
+                self.lapse(&name);
+            }
         }
         while let Some((deadline_ms, name, number)) = self.oldest_superseded(retention)
             && deadline_ms <= self.clock_ms

@@ -36,6 +36,7 @@ pub fn creation(request_id: &str, output: &str) -> Submission {
         replacing: None,
         revival: None,
         precedent_key: None,
+        batch: None,
         body: None,
         trust_checks_within: None,
         protect: Protect::Auto,

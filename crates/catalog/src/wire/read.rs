@@ -131,6 +131,10 @@ reads! {
     Restore { id: Digest } -> Option<crate::Restore>, Linearizable;
     /// The room for the rest of the backup whose root has this hash.
     RestoreRoom { backup: Digest } -> crate::RestoreRoom, Linearizable;
+
+    /// The versions of the variables that the record with these cells lists.
+    Dataset { name: String, number: Option<u64>, cells: StageId, variables: Vec<String> }
+        -> crate::DatasetVersions, Linearizable;
 }
 
 /// The smallest aligned block of indices that has some shards. Many reads thus need the same one.

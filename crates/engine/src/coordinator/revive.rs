@@ -39,6 +39,7 @@ impl Coordinator {
             overwrite: Some(Overwrite::Never),
             replacing: None,
             precedent_key: None,
+            batch: None,
             protect: halocline_core::Protect::Copies,
             body: None,
             trust_checks_within: None,

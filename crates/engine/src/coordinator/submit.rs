@@ -35,6 +35,8 @@ pub struct Request {
     pub ttl: Option<Ttl>,
     /// The archives that it may replace.
     pub overwrite: Overwrite,
+    /// See [`Submission::batch`].
+    pub batch: Option<Digest>,
     /// What to make.
     pub work: Work,
 }
@@ -105,6 +107,7 @@ impl Coordinator {
             reuse,
             ttl,
             overwrite,
+            batch,
             trust_checks_within,
             protect,
             work,
@@ -149,6 +152,7 @@ impl Coordinator {
             replacing: None,
             revival: None,
             precedent_key: None,
+            batch,
             trust_checks_within,
             protect,
             body,

@@ -65,6 +65,7 @@ impl Mappings {
         Self(variables.into_iter().filter_map(mapping).collect())
     }
 
+    /// Whether there are none.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -30,6 +30,19 @@ pub struct Manifest {
     /// The array's [records](super::records).
     #[serde(default)]
     pub records: Attrs,
+    /// The dataset that the array is a variable of. Releases before 0.5.0 wrote none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dataset: Option<Membership>,
+}
+
+/// What ties the variables of an exported dataset together. Each one's manifest has the same.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    pub variables: Vec<String>,
+    /// The checksum of the group's `zarr.json`, which has the global attributes.
+    pub group: Checksum,
+    /// A hash of the rest of all their manifests.
+    pub hash: String,
 }
 
 impl Manifest {

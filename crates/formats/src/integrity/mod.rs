@@ -12,7 +12,7 @@ pub mod trailer;
 
 pub use exported_grid::ExportedGrid;
 use halocline_core::Digest;
-pub use manifest::Manifest;
+pub use manifest::{Manifest, Membership};
 use serde::{Deserialize, Serialize};
 
 /// What a [`Manifest`] records of one file.

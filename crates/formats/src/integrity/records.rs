@@ -16,6 +16,9 @@ const MAGIC: &[u8; 20] = b"halocline records 1\n";
 /// The record of attributes such as `bounds`, by their coordinate's name. The array's have none.
 const DANGLING: &str = "dangling";
 
+/// In a NetCDF file of several arrays, the records of each by its name.
+const MEMBERS: &str = "members";
+
 /// The records among an array's attributes.
 pub fn of(attrs: &Attrs) -> Attrs {
     let names = [Labels::SOURCE_VARIABLE, Labels::LATER_MEANINGS, Labels::KEYS].into_iter();
@@ -56,6 +59,20 @@ pub fn restore(mut records: Attrs, labels: &mut Labels) -> Option<String> {
 
 fn owners(Labels { attrs, coords }: &mut Labels) -> impl Iterator<Item = (&str, &mut Attrs)> {
     coords.iter_mut().map(|coord| (coord.name.as_str(), &mut coord.attrs)).chain([("", attrs)])
+}
+
+/// The records of a NetCDF file that has these arrays.
+pub fn joined(mut members: Vec<(String, Attrs)>) -> Attrs {
+    if members.len() == 1 {
+        return members.remove(0).1;
+    }
+    Attrs::from_iter([(MEMBERS.into(), Value::from_iter(members))])
+}
+
+/// One array's part of those.
+pub fn of_member(joined: &Attrs, name: &str) -> Attrs {
+    let Some(members) = joined.get(MEMBERS) else { return joined.clone() };
+    members[name].as_object().cloned().unwrap_or_default()
 }
 
 /// The gap in a NetCDF file, which keeps the variables aligned.

@@ -189,8 +189,8 @@ impl File for Classic {
         false
     }
 
-    fn records(&self, _: &Variable) -> Option<Attrs> {
-        self.records.clone()
+    fn records(&self, variable: &Variable) -> Option<Attrs> {
+        Some(records::of_member(self.records.as_ref()?, variable.name()))
     }
 
     fn gaps(&self, variable: &Variable, dtype: DType, _: Search) -> Result<Gaps> {

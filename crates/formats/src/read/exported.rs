@@ -28,6 +28,8 @@ pub struct Exported {
     checksums: BTreeMap<String, Checksum>,
     /// The arrays that were exported as another's coordinates.
     coordinates: Vec<String>,
+    /// The checksum of the `zarr.json` of each folder that has no manifest.
+    groups: BTreeMap<String, Checksum>,
 }
 
 impl Exported {
@@ -41,6 +43,7 @@ impl Exported {
                 Corrupt,
                 "{key} is missing, so the export may have lost chunks too; {ADVICE}"
             );
+            self.groups.extend(metadata.map(|it| (path.to_owned(), Checksum::of(it))));
             return Ok(());
         };
         let manifest = Manifest::decode(&bytes)
@@ -64,6 +67,9 @@ impl Exported {
             if !is_coordinate(variable) {
                 if let Err(cause) = self.check_coordinates(variable, variables, damaged) {
                     damaged.insert(variable.path.clone(), cause);
+                } else if let Err(cause) = self.check_dataset(variable, variables) {
+                    // No array has this name, so each variable can still be imported by itself.
+                    damaged.entry(child(variable.group(), Manifest::KEY)).or_insert(cause);
                 }
             } else if damaged.is_empty() && !variable.path.is_empty() && beside.all(is_coordinate) {
                 let cause = error!(Corrupt, "it has only the coordinates of an export; {ADVICE}");
@@ -71,6 +77,34 @@ impl Exported {
                 damaged.insert(child(variable.group(), Manifest::KEY), cause);
             }
         }
+    }
+
+    /// Refuses a variable's group unless it is the dataset that the variable was exported in.
+    fn check_dataset(&self, array: &Variable, all: &[Variable]) -> Result<()> {
+        let membership = |path: &String| Some(&self.manifests.get(path)?.dataset);
+        let Some(own @ Some(dataset)) = membership(&array.path) else { return Ok(()) };
+        let group = array.group();
+        let beside = all.iter().filter(|it| it.group() == group).map(|it| it.path.clone());
+        let beside =
+            beside.filter(|it| self.manifests.contains_key(it) && !self.coordinates.contains(it));
+        for path in dataset.variables.iter().map(|it| child(group, it)).chain(beside) {
+            let found = membership(&path).ok_or_else(|| {
+                error!(Corrupt, "the export's variable {path:?} is missing; {ADVICE}")
+            })?;
+            let name = &array.path;
+            ensure!(
+                found == own,
+                Corrupt,
+                "{name:?} and {path:?} are from different exports; {ADVICE}"
+            );
+        }
+        ensure!(
+            self.groups.get(group) == Some(&dataset.group),
+            Corrupt,
+            "{} is missing, or is not the file that was exported; {ADVICE}",
+            child(group, "zarr.json")
+        );
+        Ok(())
     }
 
     fn check_coordinates(

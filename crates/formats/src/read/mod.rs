@@ -25,6 +25,7 @@ mod numpy_types;
 mod roles;
 mod scales;
 mod shelf;
+mod states;
 mod store;
 mod stored;
 mod text;

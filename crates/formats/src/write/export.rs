@@ -1,22 +1,26 @@
 //! Arrays written to a Zarr store that appears whole or not at all.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeMap, HashMap},
     fs::{self, File},
     io::{self, Write},
     path::Path,
 };
 
-use halocline_core::{Attrs, Region, Result, ensure};
+use bytes::Bytes;
+use halocline_core::{Attrs, Digest, Region, Result, ensure};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use super::{
     Collection, Member, ZarrStore,
     draft::{Draft, Kind, parent},
-    group::root,
+    group::{Group, root},
 };
-use crate::FileSums;
+use crate::{
+    FileSums,
+    integrity::{Checksum, Manifest, Membership},
+};
 
 const STORE: Kind = Kind {
     name: "Zarr store",
@@ -66,17 +70,37 @@ impl ZarrExport {
     pub fn finish(self) -> Result<()> {
         let Self { draft, attrs, mut members } = self;
         // The arrays share their coordinates.
-        let mut done = HashSet::new();
+        let mut files = BTreeMap::new();
         for (store, written) in &mut members {
-            let files = store.own_description(written.get_mut())?;
-            for (key, bytes) in files.into_iter().filter(|it| done.insert(it.0.clone())) {
-                put(&draft, &key, &bytes)?;
+            for (key, bytes) in store.own_description(written.get_mut())? {
+                files.entry(key).or_insert(bytes);
             }
         }
-        let (key, bytes) = root(members.iter().map(|it| &it.0.group), &attrs);
-        put(&draft, &key, &bytes)?;
+        let groups = Vec::from_iter(members.iter().map(|it| &it.0.group));
+        let (root_key, root) = root(groups.iter().copied(), &attrs);
+        if groups.len() > 1 || !attrs.is_empty() {
+            tie(&groups, &root, &mut files);
+        }
+        for (key, bytes) in files.into_iter().chain([(root_key, root)]) {
+            put(&draft, &key, &bytes)?;
+        }
         draft.write(|| sync_folders(&draft.place()))?;
         draft.publish()
+    }
+}
+
+/// Has the manifest of each variable, among a dataset's `files`, vouch for the others and the `root`.
+fn tie(groups: &[&Group], root: &[u8], files: &mut BTreeMap<String, Bytes>) {
+    let keys = Vec::from_iter(groups.iter().map(|it| it.array.manifest_key()));
+    let membership = Membership {
+        variables: groups.iter().map(|it| it.array.name.clone()).collect(),
+        group: Checksum::of(root),
+        hash: Digest::of_value(&Vec::from_iter(keys.iter().map(|it| Digest::of(&files[it]))))
+            .to_string(),
+    };
+    for key in keys {
+        let manifest = Manifest::decode(&files[&key]).expect("it was just encoded");
+        files.insert(key, Manifest { dataset: Some(membership.clone()), ..manifest }.encode());
     }
 }
 

@@ -26,7 +26,7 @@ pub fn checksum_codec() -> Value {
 
 /// One of the group's arrays.
 pub struct Node {
-    name: String,
+    pub name: String,
     /// Its cells, from 0.
     pub region: Region,
     /// The cells under one key.
@@ -55,6 +55,10 @@ impl Node {
         grid::touched(&self.region, &self.chunks)
     }
 
+    pub fn manifest_key(&self) -> String {
+        format!("{}/{}", self.name, Manifest::KEY)
+    }
+
     fn metadata_key(&self) -> String {
         format!("{}/zarr.json", self.name)
     }
@@ -72,8 +76,9 @@ impl Node {
             files,
             hashes,
             records: self.records.clone(),
+            dataset: None,
         };
-        (format!("{}/{}", self.name, Manifest::KEY), manifest.encode())
+        (self.manifest_key(), manifest.encode())
     }
 
     /// The bytes of one chunk of a coordinate.

@@ -14,7 +14,6 @@ use super::{
 use crate::{
     client::{Client, Dataset, Destination, ExportFormat},
     interrupt::Interrupt,
-    model::ArrayInfo,
     output::{Output, Unit, size},
 };
 
@@ -60,10 +59,12 @@ impl Arguments {
             }
             None => ExportFormat::Zarr,
         };
-        let array = array.open(client).await?;
-        let ArrayInfo { name, version, .. } = &array;
-        let (chosen, dataset) = if Dataset::is_record(&array) {
-            let Dataset { variables, labels } = client.dataset(&array).await?;
+        let (asked, array) = (array.version, array.open(client).await?);
+        let (name, mut version) = (&array.name, array.version);
+        let (chosen, dataset) = if halocline_core::dataset::is_record(&array.schema.dims) {
+            let Dataset { version: opened, variables, labels } =
+                client.dataset(name, asked).await?;
+            version = opened;
             (datasets::select(client, variables, &steps).await?, Some(labels))
         } else {
             (vec![client.selection(name.clone(), array.clone(), steps).await?], None)

@@ -77,6 +77,12 @@ pub struct Arguments {
     pub(super) life: Life,
     #[command(flatten)]
     pub(super) trust: super::jobs::Trust,
+    /// The write of a dataset that this is a part of.
+    #[arg(skip)]
+    pub(super) batch: Option<String>,
+    /// Coordinates that the array is not to have.
+    #[arg(skip)]
+    pub(super) drop_coords: Vec<String>,
 }
 
 impl Arguments {
@@ -170,10 +176,13 @@ impl Arguments {
             unverified: self.unverified,
             overwrite: self.overwrite,
             ttl: self.life.ttl,
+            drop_coords: self.drop_coords,
+            batch: self.batch,
             trust_checks_within: self.trust.trust_checks_within,
         };
         let hash = Digest::of(&serde_json::to_vec(&request)?);
-        let bookmark = request.append_dim.as_ref().and_then(|_| Bookmark::open(client, hash));
+        let is_lone_append = request.append_dim.is_some() && request.batch.is_none();
+        let bookmark = is_lone_append.then(|| Bookmark::open(client, hash)).flatten();
         let mut done = None;
         if let Some(note) = &bookmark
             && let Some(id) = note.request_id()
@@ -244,6 +253,7 @@ impl Arguments {
         drop(bar);
         let schema = values::rechunked(&source.schema, &chunks)?;
         let mut labels = source.labels.clone();
+        labels.coords.retain(|it| !self.drop_coords.contains(&it.name));
         if !chunks.is_empty() {
             ExportedGrid::take(&mut labels.attrs);
         }
@@ -251,6 +261,7 @@ impl Arguments {
         let variable = source.series().variable.clone();
         let request = NewUpload {
             ttl: life.ttl,
+            batch: self.batch,
             trust_checks_within: self.trust.trust_checks_within,
             variable,
             assume_same,
@@ -267,9 +278,11 @@ impl Arguments {
             &source.labels,
             files,
         );
+        // A dataset has one bookmark for all its variables.
+        let hash = request.batch.is_none().then(|| Digest::of_value(&import));
         let sending = Sending {
             client,
-            bookmark: Bookmark::open(client, Digest::of_value(&import)),
+            bookmark: hash.and_then(|hash| Bookmark::open(client, hash)),
             source: Arc::new(source),
             interrupt: Mutex::new(Interrupt::catch()?),
             out,

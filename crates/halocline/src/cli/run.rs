@@ -117,6 +117,7 @@ impl Target {
             protect,
             ttl,
             overwrite,
+            batch: None,
         };
         running.submit(client, &request, out).await
     }

@@ -225,3 +225,27 @@ async fn a_node_that_cannot_decode_packed_cells_is_named() {
     };
     eventually("another node has its copies", is_whole).await;
 }
+
+#[tokio::test]
+async fn the_global_attributes_of_a_dataset_keep_their_digits() {
+    let mut site = Site::start().await;
+    let array = json!({
+        "zarr_format": 2, "shape": [1], "chunks": [1], "dtype": "<f8", "order": "C",
+        "compressor": null, "filters": null, "fill_value": "NaN",
+    });
+    fs::create_dir_all(site.path("sea.zarr/u")).unwrap();
+    for (key, json) in [
+        (".zgroup", json!({"zarr_format": 2})),
+        (".zattrs", json!({"albedo": 0.3})),
+        ("u/.zarray", array),
+        ("u/.zattrs", json!({"_ARRAY_DIMENSIONS": ["x"]})),
+    ] {
+        fs::write(site.path("sea.zarr").join(key), json.to_string()).unwrap();
+    }
+    site.lab.spoil(ODD).await;
+    let sources = vec![site.url("sea.zarr")];
+    let request = halocline::model::ContentsRequest { sources, ..Default::default() };
+    let found = site.lab.via(ODD).contents(&request).await.unwrap();
+    assert_eq!(found.labels.attrs["albedo"], json!(0.3));
+    site.check_named().await;
+}

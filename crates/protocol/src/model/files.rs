@@ -53,6 +53,12 @@ pub struct NewImport {
     /// Shares tiles unread if they were written or checked so lately, such as `7d`. Else as the nodes say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub trust_checks_within: Option<String>,
+    /// Coordinates that the array is not to have.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub drop_coords: Vec<String>,
+    /// Makes the output a draft, which stays hidden until this batch is published as a dataset.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub batch: Option<String>,
 }
 
 /// Asks which variables some files have.
@@ -72,6 +78,23 @@ pub struct ContentsRequest {
     /// As for an import.
     #[serde(default)]
     pub unverified: bool,
+    /// As for an import.
+    #[serde(default)]
+    pub no_valid_range: bool,
+}
+
+/// Asks whether files are as they were when their [`Contents`] were read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ContentsCheck {
+    /// As in that answer.
+    #[schema(value_type = Vec<String>)]
+    pub files: Vec<std::path::PathBuf>,
+    /// As in that answer.
+    pub states: Vec<String>,
+    /// As in its request.
+    #[serde(default)]
+    pub variables: Vec<String>,
 }
 
 /// What the first of some files holds.
@@ -83,8 +106,17 @@ pub struct Contents {
     pub labels: Labels,
     /// The variables that can be neither, or that would be the first file's but differ in another.
     pub left_out: Vec<String>,
+    /// The scalar variables that a valid range has masked.
+    pub masked: Vec<String>,
+    /// The scalar coordinates that belong to a file's own steps, and so to no fixed variable.
+    pub varying: Vec<String>,
     /// The dimension along which the files follow one another, if they do.
     pub concat_dim: Option<String>,
+    /// The files that the sources name.
+    #[schema(value_type = Vec<String>)]
+    pub files: Vec<std::path::PathBuf>,
+    /// A hash of the state of each, from before it was read.
+    pub states: Vec<String>,
 }
 
 /// One variable of some files.
@@ -94,6 +126,8 @@ pub struct FileVariable {
     pub name: String,
     /// Its dimensions in one file.
     pub dims: Vec<String>,
+    /// The names of its coordinates.
+    pub coords: Vec<String>,
     /// Whether it holds a coordinate's bounds.
     pub is_bounds: bool,
     /// The one file to read, if it does not lie along `concat_dim`.

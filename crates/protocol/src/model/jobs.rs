@@ -55,6 +55,9 @@ pub struct Submit {
     /// Replaces the output although it was imported or uploaded.
     #[serde(default)]
     pub overwrite: bool,
+    /// Makes the output a draft, which stays hidden until this batch is published as a dataset.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub batch: Option<String>,
 }
 
 fn yes() -> bool {
@@ -218,6 +221,9 @@ pub struct NewUpload {
     pub overwrite: bool,
     /// How long the output stays after its commit, such as `7d` or `never`. Else as the policy says.
     pub ttl: Option<String>,
+    /// Makes the output a draft, which stays hidden until this batch is published as a dataset.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub batch: Option<String>,
 }
 
 /// The box of an array that new cells replace.

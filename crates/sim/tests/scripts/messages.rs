@@ -164,6 +164,7 @@ fn a_repeated_edit_finds_its_job_although_its_base_has_been_purged() {
                 is_admin: false,
                 ttl: None,
                 overwrite: Overwrite::Always,
+                batch: None,
                 output: "a".into(),
                 description: String::new(),
                 reuse: false,

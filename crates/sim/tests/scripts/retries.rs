@@ -28,6 +28,7 @@ async fn again(cluster: &Cluster, job: &Job) -> (Job, Job) {
         is_admin: false,
         ttl: None,
         overwrite: Overwrite::Always,
+        batch: None,
         output: job.submission.output.clone(),
         description: String::new(),
         reuse: true,

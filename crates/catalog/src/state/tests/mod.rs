@@ -1,6 +1,7 @@
 mod absences;
 mod backups;
 mod bounds;
+mod datasets;
 mod holdings;
 mod jobs;
 mod lives;

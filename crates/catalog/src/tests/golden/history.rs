@@ -45,6 +45,7 @@ impl History {
         let version = history.run_jobs();
         history.share(&version);
         history.act_on_names();
+        history.write_dataset();
         history.begin_upload();
         history.move_data(&version);
         history.dispute_and_restore(&version);
@@ -178,6 +179,26 @@ impl History {
         }
         self.run(Change::Access(AccessChange::RevokeShares(vec![revoked])));
         self.run(Change::Access(AccessChange::Expire { date_ms: 1 << 40 }));
+    }
+
+    /// Publishes one batch, and leaves a draft of another.
+    fn write_dataset(&mut self) {
+        let mut record = creation("record", "sea");
+        let dims = vec![halocline_core::dataset::VARIABLES.into()];
+        record.program.output =
+            halocline_core::Schema::new(dims, halocline_core::DType::UInt8, &[1], vec![1]).unwrap();
+        let (batch, mut drafts) = (token("batch"), Vec::new());
+        let left = (creation("left", "ice.u"), token("other batch"));
+        for (job, batch) in [left, (record, batch), (creation("variable", "sea.u"), batch)] {
+            drafts.push(halocline_core::unnamed(&job.user, &job.request_id));
+            let job = self.submit(Submission { batch: Some(batch), ..job });
+            self.commit(job);
+        }
+        let (name, variables, drafts) = ("sea".into(), vec!["u".into()], drafts.split_off(1));
+        let all = crate::Publication { name, batch, variables, drafts, onto: None, ttl: None };
+        for act in [Act::Publish(all), Act::Abandon { batch }] {
+            self.run(change::Act { request_id: "dataset".into(), user: user("ann"), act });
+        }
     }
 
     fn act_on_names(&mut self) {

@@ -312,6 +312,14 @@ impl Reads {
             has_more: false,
         };
         self.add(read::Pinned { id: token("backup"), after: 0 }, pinned);
+        let cells = halocline_core::StageId { job: halocline_core::JobId(1), index: 0 };
+        let dataset = read::Dataset {
+            name: "sea".into(),
+            number: Some(1),
+            cells,
+            variables: vec!["u".into()],
+        };
+        self.add(dataset, crate::DatasetVersions { record: 1, variables: vec![2] });
         self.add(read::Revived { name: "mean".into(), backup: token("backup") }, <_>::default());
         let restore = crate::Restore { backup: "1-a".into(), fence: 1, ending: Some(Ok(())) };
         self.add(read::Restore { id: token("restore") }, Some(restore));

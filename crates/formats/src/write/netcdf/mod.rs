@@ -115,11 +115,10 @@ impl NetcdfExport {
 /// All that comes before the arrays' cells.
 fn front(Collection { members, attrs, beside }: &Collection) -> Result<Vec<u8>> {
     let (mut dims, mut coords, mut arrays) = (Vec::new(), Vec::<Coord>::new(), Vec::new());
-    let mut gap = Vec::new();
+    let mut recorded = Vec::new();
     for Member { name, schema, labels } in members {
         let (schema, labels, records) = filed(name, schema, labels, beside);
-        // A file has room for one array's records.
-        gap = records::encode(&if members.len() == 1 { records } else { Attrs::new() });
+        recorded.push((name.clone(), records));
         for dim in schema.dims.iter().cloned().zip(schema.region.shape()) {
             dims.extend((!dims.contains(&dim)).then_some(dim));
         }
@@ -160,6 +159,7 @@ fn front(Collection { members, attrs, beside }: &Collection) -> Result<Vec<u8>> 
         values.resize(values.len().next_multiple_of(4), 0);
     }
     variables.extend(arrays);
+    let gap = records::encode(&records::joined(recorded));
     let header = header::encode(&dims, &Attribute::all(attrs), &variables, gap.len())?;
     Ok([header, gap, values].concat())
 }

@@ -1,0 +1,162 @@
+//! Drafts: the outputs of a batch of jobs, which wait to become current together.
+//!
+//! A draft is a result without a name, so it is charged, repaired and dropped as those are.
+
+use std::sync::Arc;
+
+use halocline_core::{Digest, JobId, Result, ensure, error, unnamed};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    State,
+    names::{Entry, Name},
+};
+use crate::{JobState, Submission, User, Version, timeouts};
+
+/// What a draft's commit has left for its publication to do.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Draft {
+    batch: Digest,
+    /// The name that it is to have.
+    output: String,
+    /// That name's version when the commit was checked. The checks hold while this is current.
+    over: Option<u64>,
+    /// The bytes that it shares with that version, which is still charged for them.
+    shared: u64,
+    life: Life,
+}
+
+/// How long a draft stays once it is current.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+enum Life {
+    /// As long as the version that it replaces would have.
+    Inherited,
+    Ms(u64),
+    Endless,
+}
+
+impl Submission {
+    /// The name that its commit writes.
+    pub(super) fn first_name(&self) -> String {
+        match self.batch {
+            Some(_) => unnamed(&self.user, &self.request_id),
+            None => self.output.clone(),
+        }
+    }
+}
+
+impl State {
+    /// Keeps the output of a job of a batch.
+    pub(super) fn keep_draft(
+        &mut self,
+        batch: Digest,
+        version: &Version,
+        entry: Entry,
+        shared: u64,
+    ) {
+        let job = &self.jobs[&version.cells.job].submission;
+        let (output, deadline) = (job.output.clone(), self.deadline_of(job));
+        let is_in_place = job.input.versions().any(|(name, ..)| name == output);
+        let life = if is_in_place && job.ttl.is_none() && deadline == self.names[&output].expires_ms
+        {
+            Life::Inherited
+        } else {
+            deadline.map_or(Life::Endless, |at_ms| Life::Ms(at_ms.saturating_sub(self.clock_ms)))
+        };
+        let over = self.current(&output).map(|(number, _)| number);
+        let entry = Entry { charge: entry.charge.saturating_sub(shared), ..entry };
+        self.publish(version, entry, Some(self.clock_ms + timeouts::UPLOAD_MS));
+        let draft = Draft { batch, output, over, shared, life };
+        self.amend(&version.name, |name| name.draft = Some(Box::new(draft)));
+    }
+
+    /// The name that a draft is to have, if it may have it now.
+    pub(super) fn check_draft(&self, user: &User, batch: Digest, name: &str) -> Result<&str> {
+        let is_as_committed = |it: &&Name| {
+            it.readable.len() == 1 && it.current().is_some_and(|(_, it)| it.restored.is_none())
+        };
+        let draft = self.names.get(name).filter(is_as_committed).and_then(|it| it.draft.as_deref());
+        let Draft { output, over, .. } = draft.filter(|it| it.batch == batch).ok_or_else(|| {
+            error!(Gone, "a part of this write has expired or been removed; write it again")
+        })?;
+        self.check_owner(user, output)?;
+        self.check_still_at(output, *over)?;
+        Ok(output)
+    }
+
+    pub(super) fn check_still_at(&self, name: &str, number: Option<u64>) -> Result<()> {
+        ensure!(
+            self.current(name).map(|(number, _)| number) == number,
+            Conflict,
+            "{name:?} was changed while the dataset was being written; write it again"
+        );
+        Ok(())
+    }
+
+    /// Makes a [checked](Self::check_draft) draft the current version of its true name.
+    pub(super) fn adopt_draft(&mut self, name: &str, wall_ms: u64) {
+        let Draft { output, over, shared, life, .. } =
+            *self.names[name].draft.clone().expect("it was checked");
+        let (draft_number, entry) = self.current(name).expect("it was checked");
+        let entry = Entry { charge: entry.charge + shared, ..entry.clone() };
+        self.amend(name, |name| *name = Name::default());
+        self.names.remove(name);
+
+        let number = self.next_number(&output);
+        let stored = Arc::make_mut(self.versions.get_mut(&entry.cells).expect("it was readable"));
+        stored.numbers.remove(&draft_number);
+        let version = &mut stored.version;
+        (version.name, version.number, version.created_ms) = (output.clone(), number, wall_ms);
+        let version = version.clone();
+        if let Some(job) = self.jobs.get_mut(&entry.cells.job)
+            && let JobState::Committed(result) = &mut Arc::make_mut(job).state
+        {
+            (result.name, result.number, result.created_ms) = (output.clone(), number, wall_ms);
+        }
+        if let Some(over) = over {
+            self.amend(&output, |name| name.discharge(over, shared));
+        }
+        let expires_ms = match life {
+            Life::Inherited => self.names[&output].expires_ms,
+            Life::Ms(period_ms) => Some(self.clock_ms.saturating_add(period_ms)),
+            Life::Endless => None,
+        };
+        self.publish(&version, entry, expires_ms);
+    }
+
+    /// Stops a batch's jobs, and drops its drafts.
+    pub(super) fn clear_batch(&mut self, batch: Digest, wall_ms: u64) {
+        for job in Vec::from_iter(self.jobs_of(batch)) {
+            self.end(job, JobState::Cancelled, wall_ms);
+        }
+        for name in Vec::from_iter(self.drafts_of(batch).map(|(name, _)| name.clone())) {
+            self.purge(&name);
+        }
+    }
+
+    /// Puts off the end of a draft whose batch is still being written. False for any other name.
+    pub(super) fn reprieve_draft(&mut self, name: &str) -> bool {
+        let Some(batch) = self.names[name].draft.as_ref().map(|it| it.batch) else { return false };
+        let running = self.jobs_of(batch).map(|_| self.clock_ms + timeouts::WRITER_REPRIEVE_MS);
+        let last_ms =
+            self.drafts_of(batch).filter_map(|(_, it)| it.expires_ms).chain(running).max();
+        let is_wanted = last_ms > Some(self.clock_ms);
+        if is_wanted {
+            self.amend(name, |name| name.expires_ms = last_ms);
+        }
+        is_wanted
+    }
+
+    pub(super) fn is_open_batch(&self, batch: Digest) -> bool {
+        self.jobs_of(batch).next().is_some() || self.drafts_of(batch).next().is_some()
+    }
+
+    fn jobs_of(&self, batch: Digest) -> impl Iterator<Item = JobId> {
+        self.running.keys().copied().filter(move |id| self.jobs[id].submission.batch == Some(batch))
+    }
+
+    fn drafts_of(&self, batch: Digest) -> impl Iterator<Item = (&String, &Name)> {
+        let unnamed = self.names.range(".".to_owned().."/".to_owned());
+        unnamed.filter(move |(_, it)| it.draft.as_ref().is_some_and(|it| it.batch == batch))
+    }
+}

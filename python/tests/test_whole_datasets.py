@@ -1,0 +1,231 @@
+"""A dataset is written and read whole, or not at all."""
+
+import os
+import shutil
+import signal
+import subprocess
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import halocline
+from conftest import Cluster, started
+from halocline import Client, Invalid, Job, JobFailed
+from support import fresh, location
+
+
+def rows(*numbers: float, names: str = "uv") -> xr.Dataset:
+    return xr.Dataset({name: ("obs", np.array(numbers, "f8")) for name in names})
+
+
+def cells(client: Client, name: str) -> dict[str, list[float]]:
+    return {own: array.read().tolist() for own, array in client.dataset(name).items()}
+
+
+def after_first(patch: pytest.MonkeyPatch, method: str, event: Callable[[], object]) -> None:
+    """Has something happen just after the next call of a method of `Job`."""
+    plain = getattr(Job, method)
+
+    def once(*arguments: Any) -> Any:
+        patch.undo()
+        result = plain(*arguments)
+        event()
+        return result
+
+    patch.setattr(Job, method, once)
+
+
+@contextmanager
+def stopped(site: Cluster, command: list[str], stop: signal.Signals) -> Iterator[Any]:
+    """A command that a full pipe holds at the first line that it prints. It then gets a signal."""
+    reading, writing = os.pipe()
+    os.set_blocking(writing, False)
+    os.write(writing, bytes(1 << 20))
+    os.set_blocking(writing, True)
+    binary = str(os.environ.get("HALOCLINE_BIN") or shutil.which("halocline"))
+    env = os.environ | {"HALOCLINE_CLUSTER": str(site.dir)}
+    with subprocess.Popen([binary, *command], stdout=writing, env=env) as process:
+        os.close(writing)
+        try:
+            yield process
+        finally:
+            process.send_signal(stop)
+            with os.fdopen(reading, "rb") as pipe:
+                pipe.read()
+    assert process.returncode
+
+
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    return tmp_path_factory.mktemp("files")
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory: pytest.TempPathFactory, folder: Path) -> Iterator[Cluster]:
+    (folder / "locations.toml").write_text(location(folder))
+    with started(tmp_path_factory.mktemp("site"), "--locations", folder / "locations.toml") as it:
+        yield it
+
+
+@pytest.fixture(scope="module")
+def client(site: Cluster) -> Client:
+    return halocline.connect(site.dir)
+
+
+def test_a_reader_sees_one_write(client: Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    client.put(name := fresh(), rows(1))
+    seen = []
+    after_first(monkeypatch, "result", lambda: seen.append(cells(client, name)))
+    client.put(name, rows(2), overwrite=True)
+    assert [*seen, cells(client, name)] == [{"u": [1], "v": [1]}, {"u": [2], "v": [2]}]
+
+
+def test_rival_writers_take_turns(client: Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    client.put(name := fresh(), rows(0))
+    after_first(monkeypatch, "result", lambda: client.put(name, rows(1), append_dim="obs"))
+    client.put(name, rows(2), append_dim="obs")
+    assert cells(client, name) == {"u": [0, 1, 2], "v": [0, 1, 2]}
+    after_first(monkeypatch, "result", lambda: client.put(name, rows(3), overwrite=True))
+    client.put(name, rows(4), overwrite=True)
+    assert cells(client, name) == {"u": [4], "v": [4]}
+
+
+def test_a_failed_store_leaves_nothing(client: Client) -> None:
+    stored = client.put(name := fresh(), rows(1).assign(v=("obs", [np.nan])))
+    before = client._session.call("GET", "/v1/usage/arrays")
+    with pytest.raises(JobFailed):
+        stored.map(lambda x: (x * 10).astype("int32")).store(name, overwrite=True)
+    assert client._session.call("GET", "/v1/usage/arrays") == before
+
+
+def test_a_store_finds_latest_once(client: Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    client.put(source := fresh(), rows(1).u)
+    both = halocline.Dataset({"u": client.latest(source) + 1, "v": client.latest(source) + 2})
+    after_first(monkeypatch, "__init__", lambda: client.put(source, rows(5).u, append_dim="obs"))
+    both.store(name := fresh())
+    assert cells(client, name) == {"u": [2], "v": [3]}
+
+
+@pytest.mark.filterwarnings("ignore:.*(consolidated|Consolidated)")
+@pytest.mark.parametrize("ending", ["nc", "zarr"])
+def test_a_file_that_changes_between_variables_is_refused(
+    client: Client, folder: Path, monkeypatch: pytest.MonkeyPatch, ending: str
+) -> None:
+    path = folder / f"{(name := fresh())}.{ending}"
+
+    def write(number: int) -> None:
+        if ending == "zarr":
+            rows(number).to_zarr(path, mode="w")
+        else:
+            rows(number).to_netcdf(folder / "new")
+            (folder / "new").rename(path)
+
+    write(1)
+    after_first(monkeypatch, "result", lambda: write(2))
+    with pytest.raises(Invalid, match=f"{path.name}: it changed"):
+        client.import_dataset(name, f"file://{path}")
+    assert not [it for it in client if it.startswith(name)]
+
+
+def test_a_pattern_is_expanded_once(
+    client: Client, folder: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    rows(1).to_netcdf(folder / f"{(name := fresh())}1.nc")
+    after_first(monkeypatch, "result", lambda: rows(2).to_netcdf(folder / f"{name}2.nc"))
+    client.import_dataset(name, f"file://{folder}/{name}?.nc", concat_dim="obs")
+    assert cells(client, name) == {"u": [1], "v": [1]}
+
+
+@pytest.mark.parametrize("stop", [signal.SIGKILL, signal.SIGTERM])
+def test_an_append_that_was_stopped_adds_its_steps_once(
+    site: Cluster, client: Client, tmp_path: Path, stop: signal.Signals
+) -> None:
+    names = "abcdefghijklmnopqrst"
+    client.put(name := fresh(), rows(0, names=names))
+    rows(1, names=names).to_netcdf(tmp_path / "new.nc")
+    command = ["import", str(tmp_path / "new.nc"), name, "--dataset", "--append-dim=obs"]
+    with stopped(site, command, stop) as process:
+        while (job := client.jobs(1)[0]).output != f"{name}.a" or job.state != "committed":
+            assert process.poll() is None
+    assert cells(client, name) == {own: [0] for own in names}
+    site.run(*command)
+    assert cells(client, name) == {own: [0, 1] for own in names}
+    listed = client._session.call("GET", "/v1/usage/arrays")["arrays"]
+    assert not [it for it in listed if it["name"].startswith(".")]
+
+
+def test_an_append_that_was_never_reported_is_not_repeated(
+    site: Cluster, client: Client, tmp_path: Path
+) -> None:
+    client.put(name := fresh(), rows(0))
+    rows(1).to_netcdf(tmp_path / "new.nc")
+    command = ["import", str(tmp_path / "new.nc"), name, "--dataset", "--append-dim=obs", "--json"]
+    with stopped(site, command, signal.SIGKILL) as process:
+        while len(client[f"{name}.v"]) == 1:
+            assert process.poll() is None
+    site.run(*command)
+    assert cells(client, name) == {"u": [0, 1], "v": [0, 1]}
+
+
+def test_a_number_and_a_restore_give_one_write(
+    site: Cluster, client: Client, tmp_path: Path
+) -> None:
+    client.put(name := fresh(), rows(1))
+    client.put(name, rows(2), append_dim="obs")
+    client.put(name, rows(3), overwrite=True)
+    assert cells(client, f"{name}@1") == {"u": [1], "v": [1]}
+    site.run("export", f"{name}@2", tmp_path / "old.nc")
+    xr.testing.assert_equal(xr.load_dataset(tmp_path / "old.nc"), rows(1, 2))
+    site.run("restore", name)
+    assert cells(client, name) == {"u": [1, 2], "v": [1, 2]}
+    assert "has 3 bricks" in site.run("verify", f"{name}@1").stdout
+    assert "has 5 bricks" in site.run("verify", name).stdout
+
+
+def test_the_record_is_never_taken_for_cells(site: Cluster, client: Client) -> None:
+    client.put(name := fresh(), rows(1))
+    for command in (["max", name, fresh()], ["url", name], ["protect", name, "copies"]):
+        assert "is a dataset" in site.run(*command, check=False).stderr
+    with pytest.raises(Invalid, match="is a dataset"):
+        client.latest(name)
+
+
+def test_an_append_has_the_variables_of_the_record(client: Client) -> None:
+    client.put(name := fresh(), rows(0, names="uvw"))
+    client.put(name, rows(1), overwrite=True)
+    with pytest.raises(Invalid, match="lacks v"):
+        client.put(name, rows(2, names="u"), append_dim="obs")
+    with pytest.raises(Invalid, match='no variable "w"'):
+        client.put(name, rows(2, names="uvw"), append_dim="obs")
+    client.put(f"{name}.u", rows(2).u, append_dim="obs")
+    with pytest.raises(Invalid, match="v has only 1"):
+        client.put(name, rows(3), append_dim="obs")
+    client.put(name, rows(2, names="v"), append_dim="obs")
+    assert cells(client, name) == {"u": [1, 2], "v": [1, 2]}
+
+
+def test_an_append_has_the_grid_mapping_of_the_record(client: Client) -> None:
+    def zone(meridian: float) -> xr.Dataset:
+        attrs = {"grid_mapping_name": "mercator", "longitude_of_central_meridian": meridian}
+        return rows(meridian).assign(crs=((), 0, attrs))
+
+    client.put(name := fresh(), zone(3))
+    with pytest.raises(Invalid, match="grid mapping has longitude"):
+        client.put(name, zone(9), append_dim="obs")
+    client.put(name, zone(3), append_dim="obs")
+    client.put(name, zone(9), append_dim="obs", assume_same=True)
+    assert cells(client, name)["u"] == [3, 3, 9]
+
+
+def test_the_ttl_of_an_append_is_the_whole_datasets(client: Client) -> None:
+    client.put(name := fresh(), rows(0).assign(mask=("x", [1])), ttl="1d")
+    client.put(name, rows(1), append_dim="obs", ttl="never")
+    for array in (name, f"{name}.u", f"{name}.mask"):
+        assert (
+            client._session.call("GET", f"/v1/arrays/{array}/usage")["expires_in_seconds"] is None
+        )
