@@ -13,6 +13,6 @@ A roll call has each node test its disks, and report what they have lost, before
 **Tests.** `a_failed_disk_counts_at_once_although_its_node_is_busy_copying` and `a_roll_call_finds_a_disk_that_has_only_just_failed`, in the simulator, and `python/tests/test_hung_disks.py`.
 
 **Three older tests depended on chance,** and failed once the simulator's timing shifted. One lost a reader at the 21st claim of a stretch, of which a job makes 17 to 49, and now does so at the sixth.
-Another counted a job's work against copies that were still moving, and now lets them settle first. The third expected one of two true messages, and now tries four seeds.
+Another counted a job's work against copies that were still moving, and now lets them settle first. The third expected one of two true messages, and now tries further seeds if it gets the other.
 
 **Cost.** A roll call makes a second call to each node, which is a new request, and a sync on each disk. It waits up to 2 s for a disk that hangs, and then counts its node as down, except in judging a drain or a removal. This was not timed on a large cluster.

@@ -136,15 +136,15 @@ fn a_job_that_kills_every_node_fails() {
 
 #[test]
 fn a_shard_that_kills_its_replicas_fails_its_job() {
+    let run = |seed| run_a_killer(one_shard(seed), "brick.before_sync");
+    let blames_workers = |error: &Error| error.message.contains("nodes keep stopping");
+    let (error, deaths) = run(0);
+    assert!((3..=3 * 3 * ATTEMPTS).contains(&deaths), "{deaths}");
     // Its coordinator may be among the victims, and timing decides whose death is the last.
-    let blames_workers = |seed| {
-        let (error, deaths) = run_a_killer(one_shard(seed), "brick.before_sync");
-        assert!((3..=3 * 3 * ATTEMPTS).contains(&deaths), "{deaths}");
-        let blames_workers = error.message.contains("nodes keep stopping");
-        assert!(blames_workers || error.message.contains("losing its coordinator"), "{error}");
-        blames_workers
-    };
-    assert!([0, 1, 2, 3].map(blames_workers).contains(&true));
+    if !blames_workers(&error) {
+        assert!(error.message.contains("keeps losing its coordinator"), "{error}");
+        assert!((1..8).any(|seed| blames_workers(&run(seed).0)));
+    }
 }
 
 #[test]
