@@ -113,6 +113,11 @@ impl Config {
     pub(crate) fn least_voters(&self) -> usize {
         least_voters(self.copies)
     }
+
+    /// The nodes that it takes to be sure that not all have old disks.
+    pub(crate) fn least_witnesses(&self) -> usize {
+        self.least_voters() / 2 + 1
+    }
 }
 
 /// The voters that the catalog must have before it records anything for users.

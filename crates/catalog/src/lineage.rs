@@ -4,9 +4,16 @@
 //! begins one too, and drops nothing. Each is a [`Branch`], and a node's [`Lineage`] lists those that
 //! led to its catalog. Nodes work together only while their lineages are equal, so no history can
 //! displace another by having a newer log.
+//!
+//! A branch is *provisional* until its catalog has had all its voters. It has taken no job by then, so
+//! it can be given up, and it never outranks a branch that has had them.
+
+use std::collections::BTreeSet;
 
 use halocline_core::Digest;
 use serde::{Deserialize, Serialize};
+
+use crate::raft::Position;
 
 /// One recovery, restore or resumption.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,11 +68,6 @@ impl Lineage {
         self.0.last().is_some_and(|branch| branch.seal.is_some())
     }
 
-    /// The id of the last branch that may have left other copies of the nodes' folders behind.
-    pub fn last_copy(&self) -> Option<u64> {
-        self.0.iter().rfind(|branch| !branch.is_recovery()).map(|branch| branch.id)
-    }
-
     /// The number by which messages name this history of a cluster.
     pub fn history_id(&self, cluster: u64) -> u64 {
         self.0.iter().fold(cluster, |id, it| Digest::of_value(&(id, it.id)).number() as u64)
@@ -85,6 +87,9 @@ pub(crate) enum Hold {
     /// Its history has ended with the seal of this id. An operator who resumes the cluster names
     /// the branch that it `awaits`.
     Sealed { seal: u64, awaits: Option<u64> },
+    /// It has given up its provisional branches for a catalog that is in use. It drops them when it
+    /// next starts, so that nothing of them stays in its memory, and then joins that catalog.
+    Abandoned,
 }
 
 /// Where a node stands. It is on the node's disk before the node acts on it.
@@ -94,6 +99,15 @@ pub(crate) struct Standing {
     /// See [`Link::generation`](crate::link::Link::generation).
     pub generation: u64,
     pub hold: Option<Hold>,
+    /// How many of the lineage's last branches are provisional, as far as this node knows.
+    #[serde(default)]
+    pub provisional: usize,
+    /// The ids of the branches for which this node was fenced, or any that was fenced with it.
+    #[serde(default)]
+    pub attempts: BTreeSet<u64>,
+    /// The end of the log from which the last recovery or restore went on.
+    #[serde(default)]
+    pub base: Option<Position>,
 }
 
 impl Standing {
@@ -118,16 +132,50 @@ impl Standing {
         other.seal().or(lifted).filter(|_| is_same_cluster)
     }
 
-    /// Whether a node that stands here goes over to a later lineage as soon as it hears of it.
-    pub fn goes_over_to(&self, other: &Lineage) -> bool {
-        let later = other.beyond(&self.lineage);
+    /// Begins a branch, which ends any hold.
+    pub fn take_branch(&mut self, branch: Branch) {
+        // A resumption keeps the voters that it finds.
+        self.provisional += usize::from(branch.seal.is_none() || self.provisional > 0);
+        (self.lineage, self.hold) = (self.lineage.then(branch), None);
+    }
+
+    /// The lineage without its provisional branches.
+    pub fn firm(&self) -> Lineage {
+        Lineage(self.lineage.0[..self.lineage.0.len().saturating_sub(self.provisional)].to_vec())
+    }
+
+    /// Whether another node's catalog has had all its voters since this node's last had them.
+    fn is_outranked_by(&self, other: &Self) -> bool {
+        other.firm() != self.firm() && other.firm().descends_from(&self.firm())
+    }
+
+    /// Whether a node that stands here is to give up its branches, if the other's catalog is in use.
+    pub fn yields_to(&self, other: &Self) -> bool {
+        self.hold.or(other.hold).is_none()
+            && self.is_outranked_by(other)
+            && !other.lineage.descends_from(&self.lineage)
+            && !self.lineage.is_parted_by_restore_from(&other.lineage)
+    }
+
+    /// Whether a node that stands here goes over to another's lineage as soon as it hears of it.
+    pub fn goes_over_to(&self, other: &Self) -> bool {
+        let later = other.lineage.beyond(&self.lineage);
+        // An interrupted recovery gives way to the run that has repeated it.
+        let dropped = self.lineage.beyond(&other.lineage);
+        let is_repeated = |it: &Branch| {
+            it.is_recovery()
+                && other.attempts.contains(&it.id)
+                && other.generation > self.generation
+        };
+        let loses_nothing = dropped.len() <= self.provisional && dropped.iter().all(is_repeated);
         let is_invited = match self.hold {
-            None => later.iter().all(Branch::is_recovery),
+            None => later.iter().all(Branch::is_recovery) && !other.is_outranked_by(self),
             Some(Hold::Awaits(id) | Hold::Sealed { awaits: Some(id), .. }) => {
                 later.iter().any(|branch| branch.id == id)
             }
+            Some(Hold::Abandoned) => self.provisional == 0 && self.is_outranked_by(other),
             Some(Hold::Copied | Hold::Restored | Hold::Sealed { .. }) => false,
         };
-        is_invited && !later.is_empty() && other.descends_from(&self.lineage)
+        is_invited && !later.is_empty() && loses_nothing
     }
 }

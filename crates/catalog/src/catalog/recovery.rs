@@ -76,8 +76,8 @@ impl Catalog {
         Ok(Attendance::of(members.iter().map(|it| &it.peer), |id| present.contains(&id)))
     }
 
-    /// The number by which a call names a node. It changes with each restore or resumption, since
-    /// other copies of the folders may be running, with the same keys and the same ids.
+    /// The number by which a call names a node. It differs between histories, which may run side
+    /// by side with the same keys, and the same ids of nodes and of jobs.
     pub fn call_sign(&self, node: NodeId) -> u64 {
         self.0.node.link.call_sign(node)
     }

@@ -154,6 +154,14 @@ impl Log {
         self.write_durably(self.record(records), 0).await
     }
 
+    /// Goes on in a later generation, behind the back of a Raft that is about to be opened again.
+    pub async fn enter_generation(&self, vote: Vote, entries: Vec<Entry>) -> io::Result<()> {
+        format::adopt(&self.mark, &self.workers).await?;
+        let records =
+            [Record::Vote(vote)].into_iter().chain(entries.into_iter().map(Record::Entry));
+        self.write_durably(self.record(records), 0).await
+    }
+
     /// The size of the log when it was opened, and of all records since.
     pub fn written_bytes(&self) -> u64 {
         self.written_bytes.load(Relaxed)

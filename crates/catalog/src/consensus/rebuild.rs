@@ -1,16 +1,25 @@
 //! Beginning a new generation of the catalog from one voter's log.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::ErrorKind::{QuotaExceeded, StorageFull},
+};
 
 use halocline_core::{NodeId, Peer, Result};
-use openraft::{BasicNode, LogIdOptionExt, StoredMembership, vote::leader_id_adv::LeaderId};
+use openraft::{BasicNode, EntryPayload, LogIdOptionExt};
 
 use super::{Metadata, Voter};
 use crate::{
     Salvage,
-    raft::{Membership, Position, first_term_of},
+    raft::{Entry, Membership, Position, Vote, first_term_of, generation_of},
+    state::{Command, RULES, change},
     wire::recovery::Rebuild,
 };
+
+/// The vote with which a generation begins. It is for no node.
+fn first_vote(generation: u64) -> Vote {
+    Vote::new(first_term_of(generation), 0)
+}
 
 impl Voter {
     /// The catalog as of the end of this node's log. The last entries may never have been
@@ -37,22 +46,52 @@ impl Voter {
         (state.seal() == Some(seal)).then(|| members.collect())
     }
 
-    /// Saves the first snapshot of a generation, in which this node is the only voter. That one
-    /// write is the whole change: the voter takes the snapshot up when it is next opened.
+    /// Saves the first entries of a generation, in which this node is the only voter. The voter
+    /// takes them up when it is next opened.
+    ///
+    /// They go into a snapshot, so that each new voter gets the whole catalog in one write. If the
+    /// disk has no room for that, they go into the log's reserve.
     pub(super) async fn rebuild(&self, call: &Rebuild) -> Result<()> {
-        let Metadata { mut state, applied, .. } = self.newest_metadata().await;
-        let (link, &Rebuild { generation, ref survivors, branch, .. }) = (&self.link, call);
-        let (first, wall_ms) = (link.config.admin_token_hash, link.platform.host.now_ms());
-        if branch.is_restore {
-            state.restore_backup(generation, survivors, first, wall_ms, branch.id);
-        } else {
-            state.recover(generation, survivors, first, wall_ms);
-        }
-        let nobody = LeaderId { term: first_term_of(generation), node_id: 0 };
-        let applied = Some(Position::new(nobody, applied.next_index()));
+        let (link, mut metadata) = (&self.link, self.newest_metadata().await);
+        let change = change::Recover {
+            generation: call.generation,
+            survivors: call.survivors.clone(),
+            first: link.config.admin_token_hash,
+            restore: call.branch.is_restore.then_some(call.branch.id),
+        };
+        let (wall_ms, clock_ms) = (link.platform.host.now_ms(), metadata.state.clock_ms());
         let me = BTreeMap::from([(link.me.id.0, BasicNode::new(&link.me.addr))]);
-        let membership = StoredMembership::new(applied, Membership::from(me));
-        self.machine.save_metadata(Metadata { state, applied, membership }).await?;
-        Ok(())
+        let payloads = [
+            EntryPayload::Normal(Command {
+                wall_ms,
+                clock_ms,
+                rules: RULES,
+                change: change.into(),
+            }),
+            EntryPayload::Membership(Membership::from(me)),
+        ];
+        let vote = first_vote(call.generation);
+        let entry =
+            |(index, payload)| Entry { log_id: Position::new(vote.leader_id, index), payload };
+        let entries = Vec::from_iter((metadata.applied.next_index()..).zip(payloads).map(entry));
+        entries.iter().try_for_each(|entry| metadata.apply(entry.clone()).map(drop))?;
+        match self.machine.save_metadata(metadata).await {
+            Err(cause) if matches!(cause.kind(), StorageFull | QuotaExceeded) => {
+                Ok(self.log.enter_generation(vote, entries).await?)
+            }
+            saved => Ok(saved.map(drop)?),
+        }
+    }
+
+    /// Whether this fenced log holds nothing that the recovery lacked, so that the new leader can
+    /// bring it up to date like any follower's.
+    pub(super) fn is_covered_by(&self, base: Option<Position>) -> bool {
+        let generation = |position: Position| generation_of(position.leader_id.term);
+        self.log.last() <= base && self.log.last().map(generation) == base.map(generation)
+    }
+
+    /// Makes such a log part of the new generation, once the voter is opened again.
+    pub(super) async fn follow_successor(&self) -> Result<()> {
+        Ok(self.log.enter_generation(first_vote(self.opened_in), Vec::new()).await?)
     }
 }

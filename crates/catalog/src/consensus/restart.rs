@@ -13,7 +13,7 @@
 //!   If any node has seen a later commit than that, the voter waits, and logs the reason.
 //!
 //! A voter whose log is blank knows that it has forgotten everything. It counts as silent, and takes
-//! its floor only from a leader.
+//! its floor only from a leader. So does one whose log has yet to reach its generation.
 
 use std::collections::BTreeMap;
 
@@ -61,7 +61,7 @@ impl Voter {
     async fn find_floor(&self, started: Instant) -> Result<Option<Position>> {
         let own = self.membership().voter_ids().count();
         // Such a cluster promises to survive no fault, so there is none to guard against.
-        if self.link.config.copies == 1 && (1..VOTERS).contains(&own) {
+        if self.link.config.copies == 1 && (1..VOTERS).contains(&own) && !self.is_behind() {
             return Ok(None);
         }
         let known = self.link.leader();
@@ -79,7 +79,7 @@ impl Voter {
 
     pub(super) fn check_has_log(&self) -> Result<()> {
         ensure!(
-            !self.log.is_blank(),
+            !self.log.is_blank() && !self.is_behind(),
             Unavailable,
             "the catalog has no leader, and this node has no log of it; check that its voters are \
              up, or if most have lost their logs, see `halocline recover --help`"
@@ -103,7 +103,7 @@ impl Voter {
         let seated = greetings.iter().filter(|greeting| greeting.seated);
         self.widen(&mut first, seated.map(|greeting| greeting.from.clone()).collect()).await;
         first.check(me, grace_is_over)?;
-        first.check_against(&greetings, link.config.least_voters(), grace_is_over)?;
+        first.check_against(&greetings, &link.config, grace_is_over)?;
 
         let term = first.reports.values().map(|report| report.term).max().unwrap_or(0) + TERM_LEAP;
         let mut others = first.voters();

@@ -32,7 +32,7 @@ pub(crate) struct Seat {
     voter: watch::Sender<Option<Arc<Voter>>>,
     /// Held while this node begins a generation.
     rebuilding: Mutex<()>,
-    /// Woken once it has saved that generation's snapshot.
+    /// Woken once it has saved that generation's first entries.
     rebuilt: Notify,
     /// Whether the last attempt to open the voter's files found them damaged.
     is_damaged: AtomicBool,
@@ -112,7 +112,8 @@ impl Seat {
                 && (&own.lineage, own.generation) == (&call.lineage, generation)
                 && own.hold == call.branch.is_restore.then_some(Hold::Awaits(call.branch.id));
             if is_in_time {
-                (own.lineage, own.hold) = (own.lineage.then(call.branch), None);
+                (own.provisional, own.base) = (call.provisional, fenced.log.last());
+                own.take_branch(call.branch);
             }
         });
         ensure!(is_in_time, Conflict, "another recovery has overtaken this one");
@@ -145,8 +146,11 @@ impl Seat {
     /// Gives up the seat, because the leader says that this node was neither a voter nor a learner
     /// at a committed position. It does nothing if this node's log goes further.
     pub fn vacate(&self, position: Option<Position>) {
-        // A fenced voter's files are set aside instead.
-        let is_current = |voter: &Arc<Voter>| voter.generation == self.link.generation();
+        // A fenced voter's files are set aside instead, and a recovery may still need an old log.
+        let own = self.link.standing();
+        let is_current = |voter: &Arc<Voter>| {
+            voter.generation == own.generation && (own.provisional == 0 || !voter.is_behind())
+        };
         if self.voter().filter(is_current).is_some_and(|voter| voter.log.last() <= position) {
             self.link.seated.send_replace(false);
         }
@@ -180,7 +184,7 @@ impl Seat {
         let work = async {
             self.link.released().await;
             if voter.generation < voter.opened_in {
-                return self.wait_for_successor().await;
+                return self.wait_for_successor(&voter).await;
             }
             voter.catch_up().await;
             voter.stand().await;
@@ -198,7 +202,7 @@ impl Seat {
             () = self.link.outvoted.notified() => Ok(Ending::SetAside),
             _ = wanted.wait_for(|wanted| !wanted) => Ok(Ending::Erase),
             trouble = voter.maintain() => Err(trouble),
-            ending = work => Ok(ending),
+            ending = work => ending,
         };
         self.voter.send_replace(None);
         voter.raft.shutdown().await.ok();
@@ -211,14 +215,26 @@ impl Seat {
         }
     }
 
-    /// Keeps a fenced voter's log until the new generation has a leader.
-    async fn wait_for_successor(&self) -> Ending {
+    /// Keeps a fenced voter's log until the new generation has a leader. That leader's disk may be
+    /// the only one that has it, so a log which it covers is kept for it to bring up to date, until it
+    /// has all its voters.
+    async fn wait_for_successor(&self, voter: &Voter) -> Result<Ending> {
         self.link.report(error!(
             Unavailable,
             "the catalog is being recovered; if `halocline recover` has failed, run it again"
         ));
         self.link.leaders().wait_for(Option::is_some).await.ok();
-        Ending::SetAside
+        if !voter.is_covered_by(self.link.standing().base) {
+            return Ok(Ending::SetAside);
+        }
+        self.link.clear_trouble();
+        select! {
+            biased;
+            _ = voter.enlisted.wait() => {}
+            _ = self.link.wait_for_standing(|own| own.provisional == 0) => return Ok(Ending::SetAside),
+        }
+        self.link.save_standing().await?;
+        voter.follow_successor().await.map(|()| Ending::Reopen)
     }
 
     async fn set_aside(&self) -> Result<()> {

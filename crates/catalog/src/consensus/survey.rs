@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use halocline_core::{NodeId, Peer, Result, ensure, error};
 
 use crate::{
+    Config,
     raft::{Membership, Position, generation_of, peer},
     wire::{Greeting, Report},
 };
@@ -62,7 +63,7 @@ impl Survey {
     pub fn check_against(
         &self,
         greetings: &[Greeting],
-        least_voters: usize,
+        config: &Config,
         grace_is_over: bool,
     ) -> Result<()> {
         if let Some(greeting) = greetings.iter().find(|greeting| greeting.seen > self.last()) {
@@ -74,14 +75,32 @@ impl Survey {
                 greeting.from.addr
             ));
         }
-        // A log from the middle of the founding names too few voters for their majority to be
-        // trusted. A recovered catalog is the exception: it must restart with however many nodes
-        // are left, or their data could not be read.
-        let is_recovered = self.last().is_some_and(|last| generation_of(last.leader_id.term) > 0);
-        let nodes: BTreeSet<_> = greetings.iter().map(|greeting| greeting.from.id).collect();
+        // A log may name too few voters for their majority to be trusted: two old disks can be
+        // most of three, and know nothing of the five that came later.
+        let least_voters = config.least_voters();
+        if self.voters().len() >= least_voters {
+            return Ok(());
+        }
+        let count = |counts: fn(&&Greeting) -> bool| {
+            BTreeSet::from_iter(greetings.iter().filter(counts).map(|it| it.from.id)).len()
+        };
+        if self.last().is_some_and(|last| generation_of(last.leader_id.term) > 0) {
+            // A voter that has taken part since it started has not been rolled back.
+            let voters = self.voters();
+            let is_unbroken = voters.iter().all(|voter| self.reports.contains_key(&voter.id))
+                && greetings.iter().any(|it| it.registered && voters.contains(&it.from));
+            let least = config.least_witnesses();
+            ensure!(
+                is_unbroken || grace_is_over && count(|it| it.cluster.is_some()) >= least,
+                Unavailable,
+                "the recovered catalog is restarting, and waits for {least} of its nodes, since \
+                 fewer may have old disks; start every node that has its disk, or if the cluster \
+                 has had no others since it was recovered, run `halocline recover` again"
+            );
+            return Ok(());
+        }
         ensure!(
-            self.voters().len() >= least_voters
-                || grace_is_over && (is_recovered || nodes.len() >= least_voters),
+            grace_is_over && count(|_| true) >= least_voters,
             Unavailable,
             "the cluster is being founded, and needs {least_voters} nodes"
         );

@@ -14,7 +14,7 @@ use openraft::{
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{
     select,
-    sync::watch,
+    sync::{SetOnce, watch},
     task::JoinHandle,
     time::{sleep, timeout},
 };
@@ -74,6 +74,8 @@ pub(crate) struct Voter {
     /// than the log's own, the voter is *fenced*: it keeps its log for a recovery to read, and
     /// takes no part in consensus.
     pub(super) opened_in: u64,
+    /// Set once a leader of that generation has sent it entries or a snapshot.
+    pub(super) enlisted: SetOnce<()>,
     /// Why this node cannot serve, if it cannot.
     pub trouble: watch::Sender<Option<Trouble>>,
     pub(super) vigil: Mutex<Vigil>,
@@ -116,7 +118,7 @@ impl Voter {
         let snapshot = machine.metadata().applied;
         let voted_in = |log: &Log| log.vote().map(|vote| generation_of(vote.leader_id.term));
         let ended_in = log.last().map(|last| generation_of(last.leader_id.term));
-        // A recovery writes only the snapshot, and leaves the log of an earlier generation. A
+        // A recovery may write only the snapshot, and leave the log of an earlier generation. A
         // snapshot whose log was deleted must not be given a vote.
         if let Some((snapshot, earlier)) = snapshot.zip(voted_in(&log).or(ended_in))
             && generation_of(snapshot.leader_id.term) > earlier
@@ -154,6 +156,7 @@ impl Voter {
                 machine,
                 generation,
                 opened_in,
+                enlisted: SetOnce::new(),
                 trouble,
                 vigil: Mutex::default(),
                 incoming,
@@ -185,6 +188,11 @@ impl Voter {
 
     pub fn is_taking_part(&self) -> bool {
         self.gate.is_open()
+    }
+
+    /// Whether its log still ends before the recovery that began its generation.
+    pub(super) fn is_behind(&self) -> bool {
+        self.log.last().is_some_and(|last| generation_of(last.leader_id.term) < self.generation)
     }
 
     /// Whether the disk is too full for the log to keep its reserve.
@@ -258,6 +266,11 @@ impl Voter {
 
     pub async fn handle(&self, from: Peer, message: Message) -> Result<Bytes, Refusal> {
         let generation = message.generation().unwrap_or(self.generation);
+        if generation == self.opened_in
+            && matches!(message, Message::Append(_) | Message::Snapshot(_))
+        {
+            self.enlisted.set(()).ok();
+        }
         self.check_generation(generation).map_err(Refusal::retry)?;
         *self.caller.lock() = Some(from);
         self.gate.admit(&message)?;

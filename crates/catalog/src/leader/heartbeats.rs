@@ -65,6 +65,7 @@ impl Service {
         Ok(HeartbeatReply {
             directives,
             established: self.is_open(&metadata),
+            has_all_voters: self.is_established(&metadata),
             roster: self.roster(&metadata.state, heartbeat.roster_stamp),
             seats: metadata.membership.nodes().map(peer).collect(),
             position: metadata.applied,

@@ -6,13 +6,13 @@
 //! a leader of an earlier one, or answers its voters. Numbers are compared only within one
 //! [lineage](crate::lineage).
 
-use halocline_core::{ErrorKind, Result, ensure, error};
+use halocline_core::{ErrorKind, Result, ensure};
 
 use super::Link;
 use crate::{
-    lineage::{Hold, Lineage, Standing},
-    raft::generation_of,
-    wire::Greeting,
+    lineage::{Hold, Standing},
+    raft::{Position, generation_of},
+    wire::{Greeting, recovery::Fence},
 };
 
 impl Link {
@@ -37,12 +37,14 @@ impl Link {
 
     /// Changes this node's standing in memory. [`save_memory`](Self::save_memory) stores it.
     pub fn change_standing(&self, change: impl FnOnce(&mut Standing)) {
-        let changed = self.standing.send_if_modified(|own| {
+        let mut has_moved = false;
+        self.standing.send_if_modified(|own| {
             let before = own.clone();
             change(own);
+            has_moved = *own != Standing { provisional: own.provisional, ..before.clone() };
             *own != before
         });
-        if changed {
+        if has_moved {
             let Standing { generation, hold, .. } = self.standing();
             tracing::warn!(generation, ?hold, "this node's place in the catalog has changed");
             self.leader.send_if_modified(|known| {
@@ -53,28 +55,33 @@ impl Link {
         }
     }
 
-    /// Durably gives up every generation before this one, for a branch that follows `lineage`.
-    pub async fn fence(
-        &self,
-        lineage: &Lineage,
-        generation: u64,
-        hold: Option<Hold>,
-    ) -> Result<()> {
+    /// Notes that the catalog had all its voters at this position.
+    pub fn note_all_voters(&self, position: Option<Position>) {
+        self.change_standing(|own| {
+            if position.map(|it| generation_of(it.leader_id.term)) == Some(own.generation) {
+                own.provisional = 0;
+            }
+        });
+    }
+
+    /// Durably gives up every generation before the call's.
+    pub async fn fence(&self, call: &Fence) -> Result<()> {
+        let &Fence { ref lineage, generation, hold, ref attempts } = call;
         let mut is_in_time = false;
         self.change_standing(|own| {
             is_in_time = own.lineage == *lineage && own.generation <= generation;
             if is_in_time {
                 (own.generation, own.hold) = (generation, hold);
+                own.attempts.extend(attempts);
             }
         });
         ensure!(is_in_time, Conflict, "another recovery has overtaken this one");
+        // A node with no log has no vote to withhold, and can hear of the recovery again.
+        if hold.is_some() || *self.seated.borrow() {
+            self.save_standing().await?;
+        }
         match self.save_memory().await {
-            // A node with no log has no vote to withhold, and can hear of the recovery again.
-            Err(full)
-                if full.kind == ErrorKind::Full && hold.is_none() && !*self.seated.borrow() =>
-            {
-                Ok(())
-            }
+            Err(full) if full.kind == ErrorKind::Full => Ok(()),
             saved => saved,
         }
     }
@@ -106,37 +113,30 @@ impl Link {
             return;
         }
         self.change_standing(|own| {
-            if own.goes_over_to(&theirs.lineage) {
+            if own.goes_over_to(theirs) {
                 own.clone_from(theirs);
             } else if own.hold.is_none() && own.lineage == theirs.lineage {
                 own.generation = own.generation.max(theirs.generation);
+                own.provisional = own.provisional.min(theirs.provisional);
             }
         });
         let own = self.standing();
-        let is_behind = theirs.goes_over_to(&own.lineage) || theirs.seal_known_to(&own).is_some();
+        let is_behind = theirs.goes_over_to(&own) || theirs.seal_known_to(&own).is_some();
         if own.hold.is_some() || own.lineage == theirs.lineage || is_behind {
             return;
         }
-        if own.lineage.is_parted_by_restore_from(&theirs.lineage) {
-            let why = "a restore from a backup lies between the two; to join the restored \
-                       cluster, a node needs its folder from that backup, or an empty one";
-            return self.note_stranger(addr, why);
+        if own.yields_to(theirs) && greeting.voters >= self.config.least_voters() {
+            self.rival.send_replace(Some(greeting.from.clone()));
         }
-        if own.lineage.beyond(&theirs.lineage).iter().any(|branch| branch.seal.is_some()) {
-            let why = "the cluster was resumed here, and went on there too; to join this one, a \
-                       node from there needs an empty folder";
-            return self.note_stranger(addr, why);
-        }
-        self.note_stranger(addr, "the two have been recovered apart");
-        // A catalog that has never had all its voters has never taken a job.
-        let least = self.config.least_voters();
-        if self.memory.lock().voters.len() < least && greeting.voters >= least {
-            let refusal = error!(
-                Conflict,
-                "this node belongs to a recovery that was abandoned, and the node at {addr} to \
-                 the one in use; to add it again, give it an empty folder"
-            );
-            self.outcast.set(refusal).ok();
-        }
+        let why = if own.lineage.is_parted_by_restore_from(&theirs.lineage) {
+            "a restore from a backup lies between the two; to join the restored cluster, a node \
+             needs its folder from that backup, or a new one"
+        } else if own.lineage.beyond(&theirs.lineage).iter().any(|branch| branch.seal.is_some()) {
+            "the cluster was resumed here, and went on there too; to join this one, a machine from \
+             there needs a new folder, and its old one may have the last copies of some arrays"
+        } else {
+            "the two have been recovered apart; keep the folders of both"
+        };
+        self.note_stranger(addr, why);
     }
 }

@@ -51,6 +51,7 @@ impl Link {
         }
         Greeting {
             from: self.me.clone(),
+            process: self.process,
             cluster: self.cluster.get().copied(),
             founder: self.founder.initialized(),
             registered: self.registered.initialized(),

@@ -16,6 +16,7 @@ use crate::{
 
 pub(crate) const IDENTITY: &str = "identity";
 pub(crate) const MEMORY: &str = "memory";
+const SPARE_BYTES: usize = 4096;
 
 /// What a node cannot learn again. It does not start if this is damaged.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -29,7 +30,13 @@ pub(crate) struct Identity {
 impl Identity {
     pub async fn save(self, platform: &Platform, format: u32) -> Result<()> {
         let disk = platform.disk.clone();
-        Ok(platform.workers.io(move || files::save(&*disk, IDENTITY, format, &self)).await?)
+        let save = move || {
+            files::save(&*disk, IDENTITY, format, &self)?;
+            // The next draft takes this one's room, so that a full disk can still record a fence.
+            files::draft(&*disk, IDENTITY, &[&[0; SPARE_BYTES]]).ok();
+            Ok(())
+        };
+        platform.workers.io(save).await
     }
 }
 
@@ -84,7 +91,8 @@ pub(super) async fn load(platform: &Platform, format: u32) -> Result<(Identity, 
             tracing::warn!(%error, "starting without the addresses of other nodes");
             None
         });
-        let memory: Memory = memory.unwrap_or_default();
+        let mut memory: Memory = memory.unwrap_or_default();
+        drop_abandoned_branches(&*disk, format, &mut identity, &mut memory)?;
         if identity.standing == Standing::default() && memory.generation > 0 {
             identity.standing.generation = memory.generation;
             files::save(&*disk, IDENTITY, format, &identity)?;
@@ -93,6 +101,24 @@ pub(super) async fn load(platform: &Platform, format: u32) -> Result<(Identity, 
         Ok((identity, memory))
     };
     platform.workers.io(load).await
+}
+
+/// Sets aside all that belongs to the branches of a [`Hold::Abandoned`]. The node keeps its bricks.
+fn drop_abandoned_branches(
+    disk: &dyn Disk,
+    format: u32,
+    identity: &mut Identity,
+    memory: &mut Memory,
+) -> Result<()> {
+    let standing = &mut identity.standing;
+    if standing.hold == Some(Hold::Abandoned) && standing.provisional > 0 {
+        ["log", "snapshot"].into_iter().try_for_each(|name| files::set_aside(disk, name))?;
+        (memory.seen, memory.voters) = (None, Vec::new());
+        files::save(disk, MEMORY, format, memory)?;
+        (standing.lineage, standing.provisional) = (standing.firm(), 0);
+        files::save(disk, IDENTITY, format, identity)?;
+    }
+    Ok(())
 }
 
 /// Moves what the [`Notice`]s in the folder say into the identity.

@@ -64,8 +64,10 @@ pub(crate) struct Link {
     /// Woken when the other voters' states turn out to differ from this node's.
     pub outvoted: Notify,
     standing: watch::Sender<Standing>,
-    /// Set if this node finds that it has no place in the cluster any more.
-    pub outcast: SetOnce<Error>,
+    /// The node that was last heard to have a catalog which this node's [yields to](Standing::yields_to).
+    pub rival: watch::Sender<Option<Peer>>,
+    /// See [`Greeting::process`](crate::wire::Greeting::process).
+    process: u64,
     /// The addresses at which nodes have these keys and another history, each with the reason.
     strangers: Mutex<BTreeMap<String, &'static str>>,
     /// The address that each node last spoke from.
@@ -74,6 +76,8 @@ pub(crate) struct Link {
     seated_colleagues: Mutex<BTreeSet<String>>,
     /// Whether this node has started at another address than it had.
     has_moved: bool,
+    /// Whether it has started on a copied folder.
+    is_copy: bool,
     leader: watch::Sender<Option<Leader>>,
     /// The previous leader, and when this node heard that it had been replaced.
     deposed: Mutex<Option<(NodeId, Instant)>>,
@@ -98,6 +102,8 @@ impl Link {
         let has_moved = !known.is_empty() && !known.contains(&config.advertise);
         let link = Self {
             me: Peer { id: node, addr: config.advertise.clone() },
+            process: platform.host.now_ms(),
+            is_copy: standing.hold == Some(crate::lineage::Hold::Copied),
             platform,
             config,
             cluster: SetOnce::new_with(cluster),
@@ -105,7 +111,7 @@ impl Link {
             founder: SetOnce::new_with(founder.then_some(())),
             registered: SetOnce::new(),
             standing: watch::Sender::new(standing.clone()),
-            outcast: SetOnce::new(),
+            rival: watch::Sender::default(),
             outvoted: Notify::new(),
             strangers: Mutex::default(),
             whereabouts: Mutex::default(),
@@ -272,7 +278,7 @@ impl Link {
 
     /// See [`Catalog::call_sign`](crate::Catalog::call_sign).
     pub fn call_sign(&self, node: NodeId) -> u64 {
-        node.0 ^ self.standing.borrow().lineage.last_copy().unwrap_or(0)
+        node.0 ^ self.standing.borrow().lineage.history_id(0)
     }
 
     /// Whether a request that has arrived is meant for this node.

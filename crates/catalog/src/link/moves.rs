@@ -87,6 +87,23 @@ impl Link {
         }
     }
 
+    /// Fails if another process answers at this node's address, since registering would displace it.
+    /// An ordinary start does not pay for the call: it is made by a copy, or once displaced.
+    pub async fn check_own_address(&self) -> Result<()> {
+        if !self.is_copy && !self.registered.initialized() {
+            return Ok(());
+        }
+        let answers = self.look_at([self.me.addr.clone()].into()).await;
+        ensure!(
+            answers.iter().all(|it| it.process == self.process),
+            Conflict,
+            "another node is running at {}, which this one advertises; correct --advertise, and if \
+             one folder is a copy of the other, stop one of the two for good",
+            self.me.addr
+        );
+        Ok(())
+    }
+
     /// Notes where a node of this history has spoken from.
     pub(super) fn note_whereabouts(&self, node: &Peer) {
         let mut known = self.whereabouts.lock();

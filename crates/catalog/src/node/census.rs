@@ -77,12 +77,18 @@ impl Census {
     }
 
     /// Whether the voters that answered can elect a leader by themselves.
-    pub fn has_quorum(&self, newest: &Report) -> bool {
-        // They can never elect one if an earlier recovery has fenced them, or if all their logs
-        // lack an entry that was committed.
-        let is_stuck = generation_of(newest.term) < self.generation() || self.seen > newest.last;
-        !is_stuck
-            && self.has_majority(newest, |voter| !self.is_held(voter) && !self.is_blank(voter))
+    pub fn has_quorum(&self, newest: &Report, least_witnesses: usize) -> bool {
+        // A voter counts for nothing if an earlier recovery has fenced it, and nor do any if all
+        // their logs lack an entry that was committed.
+        let is_current = |voter| {
+            let last = self.findings[&voter].log.as_ref().and_then(|log| log.last);
+            last.is_none_or(|last| generation_of(last.leader_id.term) == self.generation())
+        };
+        let counts = |voter| !self.is_held(voter) && !self.is_blank(voter) && is_current(voter);
+        let witnesses = self.findings.keys().filter(|&&node| !self.is_held(node));
+        self.seen <= newest.last
+            && witnesses.count() >= least_witnesses
+            && self.has_majority(newest, counts)
     }
 }
 

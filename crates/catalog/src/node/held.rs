@@ -7,8 +7,8 @@
 //! A sealed node that missed `halocline resume` may be a latecomer, or a machine that the cluster has
 //! left. Only the resumed cluster's leader can tell, so the node asks it.
 
-use halocline_core::error;
-use tokio::time::timeout;
+use halocline_core::{Error, error};
+use tokio::time::{sleep, timeout};
 
 use crate::{
     lineage::Hold,
@@ -34,6 +34,11 @@ impl LocalNode {
                      `halocline seal` on the old machines, and only then copy the folders"
                 ),
                 Hold::Sealed { .. } => sealed_for_a_move(),
+                Hold::Abandoned => error!(
+                    Unavailable,
+                    "this node has left a recovery that took no job, and waits to reach the \
+                     cluster that is in use; keep its folder"
+                ),
                 Hold::Restored | Hold::Awaits(_) => error!(
                     Unavailable,
                     "this node waits for `halocline recover --restored`. If the cluster has been \
@@ -59,6 +64,32 @@ impl LocalNode {
             if matches!(hold, Hold::Sealed { .. }) && *link.seated.borrow() {
                 link.greet_all(link.addresses()).await;
             }
+        }
+    }
+
+    /// Returns once this node has abandoned its provisional branches, with the reason why it stops.
+    pub(super) async fn yield_to_rival(&self) -> Error {
+        let (link, mut rivals) = (&self.link, self.link.rival.subscribe());
+        loop {
+            rivals.changed().await.expect("the link holds the sender");
+            let Some(rival) = rivals.borrow_and_update().clone() else { continue };
+            let finding = timeout(timeouts::INSPECTION, self.call_peer(&rival, Inspect {})).await;
+            if let Ok(Ok(finding)) = finding {
+                link.change_standing(|own| {
+                    if finding.has_leader && own.yields_to(&finding.standing) {
+                        own.hold = Some(Hold::Abandoned);
+                    }
+                });
+            }
+            if link.hold() == Some(Hold::Abandoned) {
+                return link.save_standing().await.err().unwrap_or(error!(
+                    Unavailable,
+                    "this node belongs to a recovery that was abandoned, and the node at {} to the \
+                     one in use; start it again on the same folder, and it joins with its copies",
+                    rival.addr
+                ));
+            }
+            sleep(timeouts::INSPECTION_PAUSE).await;
         }
     }
 

@@ -182,7 +182,7 @@ impl LocalNode {
         };
         let refusal = tokio::select! {
             biased;
-            refusal = self.link.outcast.wait() => refusal.clone(),
+            refusal = self.yield_to_rival() => refusal,
             Err::<(), Error>(refusal) = run => refusal,
         };
         self.link.report(refusal.clone());
@@ -192,6 +192,7 @@ impl LocalNode {
     /// Registers and sends heartbeats, and registers again whenever it has been retired.
     async fn take_part(&self) -> Result<Infallible> {
         loop {
+            self.link.check_own_address().await?;
             let incarnation = self.register().await?;
             self.adopt_format().await;
             tracing::info!(incarnation, node = %self.link.me.id, "registered");
@@ -296,7 +297,12 @@ impl LocalNode {
         }
     }
 
-    fn take_reply(&self, HeartbeatReply { roster, seats, position, .. }: HeartbeatReply) {
+    fn take_reply(&self, reply: HeartbeatReply) {
+        let HeartbeatReply { roster, seats, position, has_all_voters, .. } = reply;
+        if has_all_voters && self.link.standing().provisional > 0 {
+            self.link.note_all_voters(position);
+            self.new_voters.notify_one();
+        }
         let changed = roster.update.stamp != self.view.members.stamp();
         self.view.members.update(roster);
         if changed {

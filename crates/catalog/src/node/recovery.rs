@@ -8,10 +8,10 @@
 //! 2. It fences the nodes that take part: each durably records a new generation. From then on they
 //!    give the old catalog no vote. After a recovery, the old catalog stops as soon as it hears from
 //!    one of them. After a restore, the two ignore each other.
-//! 3. The node with the newest log saves its state as the first snapshot of the new generation, and
-//!    leads.
+//! 3. The node with the newest log begins the new generation from it, and leads.
 //!
-//! No log is changed until the new generation has a leader, so an interrupted run can be repeated.
+//! The other survivors keep their logs until they have that leader's, so an interrupted run can be
+//! repeated, with or without its source.
 
 use std::collections::BTreeSet;
 
@@ -39,7 +39,7 @@ impl LocalNode {
     pub async fn recover(&self, lost: Option<&[String]>) -> Result<Recovery> {
         let census = self.census_without_leader().await?;
         let (source, newest) = newest(&census)?;
-        if census.has_quorum(newest) {
+        if census.has_quorum(newest, self.link.config.least_witnesses()) {
             let why = "most of the catalog's voters answer, so it needs no recovery; if it has not \
                        started within a minute, their logs say why";
             return Err(needless(&census, why));
@@ -116,7 +116,11 @@ impl LocalNode {
         let generation = census.generation() + 1 + rank as u64;
         let branch = Branch { id: self.link.platform.host.random(), is_restore, seal: None };
         let hold = is_restore.then_some(Hold::Awaits(branch.id));
-        let fence = || Fence { lineage: census.lineage.clone(), generation, hold };
+        let earlier = census.findings.values().flat_map(|it| it.standing.attempts.clone());
+        let attempts = BTreeSet::from_iter(earlier.chain([branch.id]));
+        let lineage = census.lineage.clone();
+        let fence =
+            || Fence { lineage: lineage.clone(), generation, hold, attempts: attempts.clone() };
         let peers = BTreeSet::from_iter(census.findings.values().map(|it| it.peer.clone()));
         try_join_all(peers.iter().map(|peer| self.call_peer(peer, fence()))).await?;
 
@@ -131,8 +135,11 @@ impl LocalNode {
             "the newest copy of the catalog could not be read again; run `halocline recover` to \
              see what is left"
         );
-        let (lineage, survivors) = (census.lineage.clone(), peers.iter().map(|it| it.id).collect());
-        self.call_peer(source, Rebuild { lineage, branch, generation, survivors }).await?;
+        let survivors = peers.iter().map(|it| it.id).collect();
+        let provisional =
+            census.findings.values().map(|it| it.standing.provisional).min().unwrap_or(0);
+        self.call_peer(source, Rebuild { lineage, provisional, branch, generation, survivors })
+            .await?;
         // This node learns the new lineage from the source, and passes it on.
         self.link.greet(source.addr.clone()).await;
         self.link.greet_all(peers.into_iter().map(|peer| peer.addr).collect()).await;
@@ -228,7 +235,7 @@ impl LocalNode {
                 reply(&call, seat.taken().await.salvage(&call.survivors).await)
             }
             RecoveryRequest::Fence(call) => {
-                link.fence(&call.lineage, call.generation, call.hold).await?;
+                link.fence(&call).await?;
                 reply(&call, ())
             }
             RecoveryRequest::Rebuild(call) => {

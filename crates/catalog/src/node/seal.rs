@@ -123,7 +123,7 @@ impl LocalNode {
         };
         let (hold, generation) =
             (Some(Hold::Sealed { seal, awaits: Some(id) }), census.generation());
-        let fence = || Fence { lineage: lineage.clone(), generation, hold };
+        let fence = || Fence { lineage: lineage.clone(), generation, hold, attempts: [].into() };
         let answers = join_all(peers.iter().map(|peer| self.call_peer(peer, fence()))).await;
         // A node that fails here asks for its place later, as one does that was down.
         for (peer, _) in peers.iter().zip(answers).filter(|(_, answer)| answer.is_err()) {
@@ -131,13 +131,13 @@ impl LocalNode {
         }
         ensure!(has_most_voters(&census), Unavailable, "most voters fell silent; run this again");
 
-        let resumed = lineage.then(Branch { id, is_restore: false, seal: Some(seal) });
+        let branch = Branch { id, is_restore: false, seal: Some(seal) };
         link.change_standing(|own| {
             if own.hold == hold {
-                (own.lineage, own.hold) = (resumed.clone(), None);
+                own.take_branch(branch);
             }
         });
-        let has_begun = link.standing().lineage == resumed;
+        let has_begun = link.standing().lineage == lineage.then(branch);
         ensure!(has_begun, Unavailable, "this node could not resume; run this again");
         link.save_standing().await?;
         link.greet_all(peers.into_iter().map(|peer| peer.addr).collect()).await;

@@ -75,6 +75,7 @@ impl State {
             | Change::Tidy(_)
             | Change::Inventory(_)
             | Change::Restored(_)
+            | Change::Recover(_)
             | Change::Seal(_)
             | Change::Resume(_) => Burden::Needed,
         }

@@ -13,6 +13,7 @@ use super::{AccessChange, Applied, Retention, State, Step, jobs::Holder};
 pub(crate) use super::{
     attempts::{RecordAttempts, Rescue},
     precedents::SetPrecedent,
+    recovery::Recover,
     reservations::Reserve,
     room::CountPart,
 };
@@ -39,7 +40,7 @@ macro_rules! changes {
 
         impl Change {
             pub(super) fn apply(self, state: &mut State, wall_ms: u64) -> Result<Applied> {
-                if !matches!(self, Self::Seal(_) | Self::Resume(_)) {
+                if !matches!(self, Self::Seal(_) | Self::Resume(_) | Self::Recover(_)) {
                     state.check_unsealed()?;
                 }
                 match self {
@@ -88,6 +89,7 @@ changes! {
     Resume(Resume),
     Backup(super::pins::BackupChange),
     SetPrecedent(SetPrecedent),
+    Recover(Recover),
 }
 
 /// Records that a node has started. The reply is the node's new incarnation.

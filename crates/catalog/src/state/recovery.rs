@@ -6,12 +6,15 @@
 
 mod seal;
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
-use halocline_core::{Digest, JobId, NodeId, ShardId, error};
+use halocline_core::{Digest, JobId, NodeId, Result, ShardId, error};
 use serde::{Deserialize, Serialize};
 
-use super::{State, names::Name};
+use super::{State, Write, names::Name};
 use crate::{
     EARLIEST_DATE_MS, NUMBERS_A_GENERATION, ReplicaState, Salvage, config::VOTERS,
     floor_after_restore, timeouts,
@@ -38,6 +41,9 @@ pub(super) struct Recovered {
     /// Whether the last generation began with a restore.
     is_restore: bool,
     last_seal: Option<seal::LastSeal>,
+    /// For each node, the seals before the last that have come and gone since it registered.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    missed_seals: BTreeMap<NodeId, BTreeSet<u64>>,
 }
 
 /// The ids that jobs of the missing entries may have had. Their work is kept as a failed job's is.
@@ -45,6 +51,30 @@ pub(super) struct Recovered {
 pub(super) struct LostJobs {
     pub ids: Range<JobId>,
     pub since_ms: u64,
+}
+
+/// Begins a generation. The source of a recovery or a restore writes this before there is a leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Recover {
+    pub generation: u64,
+    pub survivors: BTreeSet<NodeId>,
+    /// The hash of the first administrator's token.
+    pub first: Digest,
+    /// A random number, if it is a restore.
+    pub restore: Option<u64>,
+}
+
+impl Write for Recover {
+    type Reply = ();
+
+    fn apply(self, state: &mut State, wall_ms: u64) -> Result<()> {
+        let Self { generation, survivors, first, restore } = self;
+        match restore {
+            Some(random) => state.restore_backup(generation, &survivors, first, wall_ms, random),
+            None => state.recover(generation, &survivors, first, wall_ms),
+        }
+        Ok(())
+    }
 }
 
 impl State {

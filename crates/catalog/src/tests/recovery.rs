@@ -247,9 +247,20 @@ async fn two_survivors_serve_reads_through_a_restart_and_take_jobs_once_there_ar
     let mut split = Split::new(6, 5).await;
     split.lose();
     split.recover().await.unwrap();
+    for at in split.ranks[3..].to_vec() {
+        split.rig.cut_power([at]);
+        split.rig.start_all([at]).await;
+        assert_eq!(split.rig.open(at, "sst").await.as_ref(), Ok(&split.kept));
+        sleep(seconds(3)).await;
+    }
+    // If both restart at once, nothing tells them from two old disks of a larger cluster.
+    split.rig.cut_power(0..5);
+    split.rig.start_all(split.ranks[3..].iter().copied()).await;
+    sleep(seconds(30)).await;
+    let waiting = split.rig.node(split.ranks[3]).status().await.unwrap_err();
+    assert!(waiting.message.contains("run `halocline recover` again"), "{waiting}");
+    split.recover().await.unwrap();
     let Split { mut rig, ranks, kept, .. } = split;
-    rig.cut_power(0..5);
-    rig.start_all(ranks[3..].iter().copied()).await;
     assert_eq!(rig.open(ranks[3], "sst").await, Ok(kept));
     let refusal = rig.node(ranks[3]).submit(creation("early", "sss")).await.unwrap_err();
     assert!(refusal.message.contains("once it has 5 nodes"), "{refusal}");

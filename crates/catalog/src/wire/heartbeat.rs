@@ -44,6 +44,8 @@ pub(crate) struct HeartbeatReply {
     pub directives: Option<Directives>,
     /// Whether the catalog has enough voters to be used.
     pub established: bool,
+    /// Whether it has enough to take jobs.
+    pub has_all_voters: bool,
     pub roster: Roster,
     /// The voters and learners as of `position`.
     pub seats: Vec<Peer>,

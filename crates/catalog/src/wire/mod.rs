@@ -73,6 +73,8 @@ pub(crate) struct Relayed {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Greeting {
     pub from: Peer,
+    /// The date of its start, by which a node tells itself from another with its id and address.
+    pub process: u64,
     pub cluster: Option<Cluster>,
     /// Whether it is the first of its seeds, and so would found a cluster.
     pub founder: bool,

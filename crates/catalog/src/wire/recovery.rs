@@ -103,6 +103,8 @@ pub(crate) struct Fence {
     pub generation: u64,
     /// The hold that it is to have until the generation begins.
     pub hold: Option<Hold>,
+    /// See [`Standing::attempts`].
+    pub attempts: BTreeSet<u64>,
 }
 
 /// Makes a voter begin this generation from its own log.
@@ -110,6 +112,8 @@ pub(crate) struct Fence {
 pub(crate) struct Rebuild {
     /// The lineage that the branch goes on from.
     pub lineage: Lineage,
+    /// The fewest of its branches that any survivor takes to be provisional.
+    pub provisional: usize,
     pub branch: Branch,
     pub generation: u64,
     pub survivors: BTreeSet<NodeId>,

@@ -33,11 +33,19 @@ impl State {
     }
 
     pub(in crate::state) fn set_seal(&mut self, new: u64) {
-        match self.recovered.last_seal {
-            Some(LastSeal::Stands(_)) => {}
-            Some(LastSeal::Lifted { id, .. }) if id == new => {}
-            _ => self.recovered.last_seal = Some(LastSeal::Stands(new)),
+        match &self.recovered.last_seal {
+            Some(LastSeal::Stands(_)) => return,
+            Some(LastSeal::Lifted { id, .. }) if *id == new => return,
+            Some(LastSeal::Lifted { id, awaited }) if self.rules >= 4 => {
+                let missed = &mut self.recovered.missed_seals;
+                for &node in awaited {
+                    missed.entry(node).or_default().insert(*id);
+                }
+                missed.retain(|node, _| self.nodes.contains_key(node));
+            }
+            _ => {}
         }
+        self.recovered.last_seal = Some(LastSeal::Stands(new));
     }
 
     pub(in crate::state) fn lift_seal(&mut self, id: u64) {
@@ -48,6 +56,7 @@ impl State {
     }
 
     pub(in crate::state) fn stop_awaiting(&mut self, node: NodeId) {
+        self.recovered.missed_seals.remove(&node);
         if let Some(LastSeal::Lifted { awaited, .. }) = &mut self.recovered.last_seal {
             awaited.remove(&node);
         }
@@ -60,7 +69,8 @@ impl State {
         let Some(LastSeal::Lifted { id, awaited }) = &self.recovered.last_seal else {
             return false;
         };
-        let is_awaited = *id == seal && awaited.contains(&node.id);
+        let is_awaited = *id == seal && awaited.contains(&node.id)
+            || self.recovered.missed_seals.get(&node.id).is_some_and(|it| it.contains(&seal));
         is_awaited || self.nodes.get(&node.id).is_none_or(|record| record.addr == node.addr)
     }
 }

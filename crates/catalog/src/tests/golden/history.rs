@@ -307,6 +307,14 @@ impl History {
         history.run(BackupChange::RenewRestore(running));
         history.run(change::Seal { id: 4 });
         history.run(change::Resume { id: 4 });
+        history.run(change::Seal { id: 5 });
+        let survivors = history.state.active_nodes().map(|(id, _)| id).collect();
+        history.run(change::Recover {
+            generation: 1,
+            survivors,
+            first: token("admin"),
+            restore: Some(3),
+        });
         history
     }
 }

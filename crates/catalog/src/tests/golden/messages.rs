@@ -100,6 +100,7 @@ fn roster(state: &State) -> Roster {
 fn greeting() -> Greeting {
     Greeting {
         from: peer(1),
+        process: 5,
         cluster: Some(Cluster { id: 7, copies: 3 }),
         founder: true,
         registered: true,
@@ -117,7 +118,14 @@ const BRANCH: Branch = Branch { id: 8, is_restore: true, seal: Some(4) };
 
 fn standing() -> Standing {
     let lineage = Lineage::default().then(BRANCH);
-    Standing { lineage, generation: 1, hold: Some(Hold::Awaits(9)) }
+    Standing {
+        lineage,
+        generation: 1,
+        hold: Some(Hold::Awaits(9)),
+        provisional: 1,
+        attempts: [9].into(),
+        base: Some(position()),
+    }
 }
 
 fn voter_messages() -> Vec<Message> {
@@ -153,11 +161,18 @@ fn recovery_requests() -> Vec<RecoveryRequest> {
     vec![
         Inspect {}.into(),
         Assess { survivors: [NODE].into() }.into(),
-        Fence { lineage: standing().lineage, generation: 2, hold: Some(Hold::Copied) }.into(),
+        Fence {
+            lineage: standing().lineage,
+            generation: 2,
+            hold: Some(Hold::Copied),
+            attempts: [9].into(),
+        }
+        .into(),
         Fence {
             lineage: <_>::default(),
             generation: 0,
             hold: Some(Hold::Sealed { seal: 4, awaits: Some(8) }),
+            attempts: [].into(),
         }
         .into(),
         Compare { applied: Some(position()), mark: <_>::default() }.into(),
@@ -167,6 +182,7 @@ fn recovery_requests() -> Vec<RecoveryRequest> {
         Probe { voters: [peer(1)].into() }.into(),
         Rebuild {
             lineage: <_>::default(),
+            provisional: 0,
             branch: BRANCH,
             generation: 1,
             survivors: [NODE].into(),
@@ -183,6 +199,7 @@ fn other_replies(state: &State) -> Vec<Sample> {
     let to_heartbeat = HeartbeatReply {
         directives: state.directives(NodeId(1)),
         established: true,
+        has_all_voters: true,
         roster: roster(state),
         seats: vec![peer(1)],
         position: seen,

@@ -33,7 +33,7 @@ fn the_stored_records_have_not_changed() {
     let mut samples: Vec<_> = log.iter().map(sample).collect();
     samples.push(Sample::new("state", &state));
     samples.push(Sample::new("state before the restore", &History::new().state));
-    state.recover(1, &[1, 2, 3].map(NodeId).into(), token("admin"), 1 << 41);
+    state.recover(2, &[1, 2, 3].map(NodeId).into(), token("admin"), 1 << 41);
     state.assert_invariants();
     samples.push(Sample::new("state after a recovery", &state));
     let advice = "Keep stored names with #[serde(rename)]. If you have added a field with \

@@ -1,6 +1,7 @@
 //! Restores and recoveries begin histories that no other can join or displace.
 
 mod moves;
+mod provisional;
 mod survivors;
 
 use halocline_core::{Digest, ErrorKind::*};
@@ -51,6 +52,11 @@ impl Rig {
 
     async fn is_serving(&self, at: usize) -> bool {
         self.node(at).status().await.is_ok()
+    }
+
+    /// Waits until a node stops for a refusal.
+    async fn refusal(&self, at: usize) -> halocline_core::Error {
+        timeout(seconds(60), self.node(at).refused()).await.expect("the node is refused")
     }
 
     async fn until_ready(&self, at: usize) {
@@ -194,8 +200,13 @@ async fn an_abandoned_recovery_never_displaces_the_one_in_use() {
         let fresh = rig.create("fresh", &[5, 6, 7]).await;
         rig.start_all([first]).await;
         sleep(seconds(30)).await;
-        assert_eq!(rig.open(second, "fresh").await, Ok(fresh));
+        assert_eq!(rig.open(second, "fresh").await, Ok(fresh.clone()));
         assert!(rig.node(first).refused().await.message.contains("abandoned"));
+        let id = rig.node(first).me().id;
+        rig.cut_power([first]);
+        rig.start_all([first]).await;
+        assert_eq!(rig.open(first, "fresh").await, Ok(fresh));
+        assert_eq!(rig.node(first).me().id, id);
         rig.cut_power(0..9);
     }
 }
@@ -205,17 +216,22 @@ async fn a_fence_outlasts_the_nodes_memory() {
     let (mut rig, _) = Rig::with_spares(14, 0).await;
     rig.cut_power(2..5);
     let lost = rig.node(0).plan_recovery().await.unwrap();
+    let fenced = usize::from(lost.source == rig.machines[0].addr());
+    rig.cut_power([fenced]);
+    let mut log = vec![0; rig.log_bytes(fenced).unwrap() as usize];
+    let disk = rig.machines[fenced].boot().disk;
+    disk.open("catalog/log", Access::Read).unwrap().read_at(&mut log, 0).unwrap();
+    rig.crash(fenced);
+    rig.start_all([fenced]).await;
     rig.node(0).recover(&lost.silent_voters).await.unwrap();
 
-    // This stands for a crash between the fence and the setting aside of the log.
+    // This stands for a crash between the fence and any change to the log.
     rig.cut_power(0..2);
-    let is_set_aside = |(path, _): &(String, u64)| path == "catalog/log.before-recovery";
-    let fenced = (0..2).find(|&at| rig.machines[at].drive().files().iter().any(is_set_aside));
-    let fenced = fenced.unwrap();
     let disk = rig.machines[fenced].boot().disk;
     disk.remove_file("catalog/memory").unwrap();
     disk.remove_file("catalog/snapshot").ok();
-    disk.rename("catalog/log.before-recovery", "catalog/log").unwrap();
+    let file = disk.open("catalog/log", Access::Write).unwrap();
+    file.resize(0).and_then(|()| file.write_at(&log, 0)).and_then(|()| file.sync()).unwrap();
     disk.sync_dir("catalog").unwrap();
     rig.crash(fenced);
     rig.start_all([fenced, 2, 3]).await;

@@ -422,3 +422,43 @@ async fn some_machines_move_while_others_stay_and_three_early_copies_need_leave(
     rig.node(11).resume(true).await.unwrap();
     assert_eq!(rig.healthy().await.nodes.len(), 8);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_missed_an_abandoned_move_joins_the_next() {
+    let (mut rig, _) = Rig::with_spares(60, 5).await;
+    rig.node(0).seal().await.unwrap();
+    rig.cut_power([4]);
+    rig.node(0).resume(false).await.unwrap();
+    sleep(seconds(5)).await;
+    rig.node(0).seal().await.unwrap();
+    rig.cut_power(0..5);
+    for at in 0..5 {
+        rig.machines[5 + at].drive().roll_back(rig.machines[at].drive().snapshot());
+        rig.leave(5 + at, Notice::Copied);
+    }
+    rig.config.seeds = rig.machines[5..7].iter().map(|it| it.addr().into()).collect();
+    rig.start_all(5..10).await;
+    sleep(seconds(5)).await;
+    rig.node(5).resume(false).await.unwrap();
+    assert_eq!(rig.healthy().await.nodes.len(), 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_twin_that_keeps_the_advertised_address_is_refused() {
+    let (mut rig, _) = Rig::with_spares(61, 2).await;
+    let registration = rig.receipts(&[4]);
+    (5..7).for_each(|at| rig.machines[at].drive().roll_back(rig.machines[4].drive().snapshot()));
+    rig.leave(5, Notice::Copied);
+    for at in 5..7 {
+        let (machine, advertise) = (&rig.machines[at], rig.machines[4].addr().into());
+        let config = crate::Config { advertise, ..rig.config.clone() };
+        let node = crate::Catalog::start(machine.boot(), config).await.unwrap();
+        let refusal = timeout(seconds(60), node.refused()).await.unwrap();
+        assert!(refusal.message.contains("--advertise"), "{refusal}");
+        machine.power_cut();
+        sleep(seconds(5)).await;
+        // One that knows itself to be a copy displaces nobody.
+        assert!(at == 6 || rig.receipts(&[4]) == registration);
+    }
+    rig.healthy().await;
+}

@@ -10,7 +10,7 @@ use crate::{
 };
 
 impl Rig {
-    async fn recover_at(&self, at: usize) -> halocline_core::Result<()> {
+    pub(super) async fn recover_at(&self, at: usize) -> halocline_core::Result<()> {
         let node = self.node(at);
         node.recover(&node.plan_recovery().await?.silent_voters).await.map(drop)
     }
@@ -91,4 +91,25 @@ async fn a_recovery_from_an_old_log_names_the_voters_that_came_after_it() {
     rig.cut_power(ranks[..5].iter().copied());
     rig.start_all([former]).await;
     assert_eq!(rig.node(former).plan_recovery().await.unwrap().silent_voters.len(), 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_needs_no_free_space() {
+    let (mut rig, sst) = Rig::with_spares(45, 0).await;
+    sleep(seconds(3)).await;
+    for machine in &rig.machines[..2] {
+        let capacity = Some(machine.drive().files().iter().map(|(_, size)| size).sum());
+        machine.drive().set_faults(DiskFaults { capacity, ..DiskFaults::default() });
+    }
+    (2..5).for_each(|at| rig.erase(at));
+    rig.recover_at(0).await.unwrap();
+    assert_eq!(rig.open(1, "sst").await, Ok(sst.clone()));
+
+    rig.machines.iter().for_each(|it| it.drive().set_faults(DiskFaults::default()));
+    rig.start_all(2..5).await;
+    rig.until_ready(0).await;
+    rig.cut_power(0..5);
+    rig.start_all(2..5).await;
+    assert_eq!(rig.open(2, "sst").await, Ok(sst));
+    assert_eq!(rig.node(2).tokens().await, Ok(Vec::new()));
 }
