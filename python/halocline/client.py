@@ -343,10 +343,21 @@ class Client(AccessCalls, Space):
         target = route("arrays", name, request_id=request_id(), purge=json.dumps(bool(purge)))
         self._session.call("DELETE", target)
 
-    def restore(self, name: str, version: int | None = None, *, ttl: Ttl | None = None) -> Array:
-        """Makes `version`, or the newest that is not current, current again under a new number."""
+    def restore(
+        self,
+        name: str,
+        version: int | None = None,
+        *,
+        ttl: Ttl | None = None,
+        overwrite: bool = False,
+    ) -> Array:
+        """Makes `version`, or the newest that is not current, current again under a new number.
+
+        A job's output replaces imported or uploaded cells only with `overwrite`.
+        """
         target = route("arrays", name, "restore")
-        return Array(self._session, self._change(target, version=version, ttl=ttl_text(ttl)))
+        made = self._change(target, version=version, ttl=ttl_text(ttl), overwrite=overwrite)
+        return Array(self._session, made)
 
     def protect(self, name: str, protection: Literal["copies", "parity"]) -> Job:
         """Starts a job that stores a computed array again in that way, as its next version."""

@@ -259,3 +259,22 @@ def test_the_command_line(cluster: Cluster, client: Client, who: str) -> None:
     assert say("policy").split()[-1] == "none"
     for mistake, cause in [((who, "lots"), "a quota is none"), (("nobody", "1GB"), "no user")]:
         assert cause in cluster.run("quota", *mistake, check=False).stderr
+
+
+def test_variables_that_are_swapped_stay_archives(client: Client) -> None:
+    name = fresh()
+    u, v, other = (client.put(it, NOISE, dims=DIMS) for it in (f"{name}.u", f"{name}.v", fresh()))
+    v.submit(u.name, overwrite=True).result()
+    u.submit(v.name, overwrite=True).result()
+    for variable in u, v:
+        with pytest.raises(halocline.Conflict, match="no job can compute again"):
+            (other * 0).submit(variable.name)
+
+
+def test_a_restore_replaces_an_archive_with_an_output_only_if_told(client: Client) -> None:
+    name = fresh()
+    (client.put(fresh(), NOISE, dims=DIMS) * 2).submit(name).result()
+    client.put(name, NOISE, dims=DIMS)
+    with pytest.raises(halocline.Conflict, match="no job can compute again"):
+        client.restore(name)
+    assert_same(client.restore(name, overwrite=True).read(), NOISE * 2)

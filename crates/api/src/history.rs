@@ -3,8 +3,8 @@
 //! Outputs share their source's stored labels, and a source may be purged. So the lines for
 //! earlier jobs are copied into each job's description.
 
-use halocline_catalog::Version;
-use halocline_core::{Attrs, is_unnamed, parse_stored_json};
+use halocline_catalog::{Catalog, Version};
+use halocline_core::{Attrs, ErrorKind, Result, is_unnamed, parse_stored_json};
 use halocline_planner::describe;
 use serde::{Deserialize, Serialize};
 
@@ -21,15 +21,40 @@ struct Description {
     origin: Origin,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     earlier: Vec<String>,
-    /// Whether the job read the name that it wrote, and that was an [archive](Version::is_archive).
+    /// See [`changes_archive`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     changes_archive: bool,
 }
 
+/// Whether a job replaces an [archive](Version::is_archive) with what it makes of that archive, or of
+/// another in the same dataset. A dataset's variables are replaced together, as when two are swapped.
+async fn changes_archive(catalog: &Catalog, sources: &[Version], output: &str) -> Result<bool> {
+    fn dataset(name: &str) -> Option<&str> {
+        Some(name.rsplit_once('.')?.0)
+    }
+    let archives =
+        Vec::from_iter(sources.iter().filter(|it| it.is_archive()).map(|it| it.name.as_str()));
+    if archives.contains(&output) {
+        return Ok(true);
+    }
+    if dataset(output).is_none() || !archives.iter().any(|name| dataset(name) == dataset(output)) {
+        return Ok(false);
+    }
+    match catalog.open(output, None).await {
+        Err(cause) if cause.kind == ErrorKind::NotFound => Ok(false),
+        current => Ok(current?.is_archive()),
+    }
+}
+
 /// The description of a job that writes `output`, with the history of the versions that it reads.
-pub fn description(origin: Origin, sources: &[Version], output: &str) -> String {
+pub async fn description(
+    catalog: &Catalog,
+    origin: Origin,
+    sources: &[Version],
+    output: &str,
+) -> Result<String> {
     let changes_archive = matches!(origin, Origin::Derive { .. })
-        && sources.iter().any(|source| source.name == output && source.is_archive());
+        && changes_archive(catalog, sources, output).await?;
     let mut earlier = Vec::new();
     for line in sources.iter().flat_map(lines) {
         if !earlier.contains(&line) {
@@ -45,7 +70,7 @@ pub fn description(origin: Origin, sources: &[Version], output: &str) -> String 
         earlier.splice(..=last, [LEFT_OUT.to_owned()]);
     }
     let description = Description { origin, earlier, changes_archive };
-    serde_json::to_string(&description).expect("plain data always serialises")
+    Ok(serde_json::to_string(&description).expect("plain data always serialises"))
 }
 
 /// Adds a line for each job that led to a version, after any history that came with the data.

@@ -39,9 +39,10 @@ impl Client {
         name: &str,
         version: Option<u64>,
         ttl: Option<String>,
+        overwrite: bool,
     ) -> Result<ArrayInfo> {
         check_name(name)?;
-        let request = Restore { request_id: request_id(), version, ttl };
+        let request = Restore { request_id: request_id(), version, ttl, overwrite };
         self.json(Call::post(&["arrays", name, "restore"]).json(&request)).await
     }
 

@@ -20,6 +20,14 @@ impl Placement {
         &self.nodes
     }
 
+    /// Gives a node its new address.
+    pub fn readdress(&mut self, moved: &Peer) {
+        self.nodes
+            .iter_mut()
+            .filter(|node| node.id == moved.id)
+            .for_each(|it| it.clone_from(moved));
+    }
+
     /// The shards, in order.
     pub fn shards(&self) -> impl Iterator<Item = u32> {
         self.shards.keys().copied()

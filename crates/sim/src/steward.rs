@@ -49,7 +49,9 @@ impl Client<'_> {
     /// Makes an older version current again, if it is still kept.
     pub async fn restore(&self, name: &str, number: Option<u64>) -> Option<Version> {
         let start = self.ledger.borrow_mut().restoring(name);
-        let answer = self.act(Act::Restore { name: name.into(), number, ttl: None }).await;
+        let answer = self
+            .act(Act::Restore { name: name.into(), number, ttl: None, spares_archive: false })
+            .await;
         let version = match answer {
             Ok(Acted::Restored(version)) => Some(*version),
             Err(cause) if cause.kind != ErrorKind::Denied => None,

@@ -63,7 +63,8 @@ pub async fn restore(
 ) -> Reply<Json<ArrayInfo>> {
     check_name(&name)?;
     let (number, ttl) = (request.version, ttl_if_given(request.ttl)?);
-    let acted = act(&api, &user, &request.request_id, Act::Restore { name, number, ttl }).await?;
+    let restore = Act::Restore { name, number, ttl, spares_archive: !request.overwrite };
+    let acted = act(&api, &user, &request.request_id, restore).await?;
     let Acted::Restored(version) = acted else { unreachable!("a restore makes a version") };
     Ok(Json(present::array(&version)?))
 }

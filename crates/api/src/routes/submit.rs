@@ -76,7 +76,8 @@ impl Order {
             Ok(prepared) => prepared,
             Err(error) => return api.engine.coordinator().refuse(&user, &request_id, error).await,
         };
-        let description = history::description(origin, work.sources(), &output);
+        let description =
+            history::description(api.catalog(), origin, work.sources(), &output).await?;
         let batch = batch.map(|it| super::datasets::batch_of(&user, &it));
         let request = Request {
             batch,

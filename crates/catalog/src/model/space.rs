@@ -65,7 +65,14 @@ pub enum Act {
     Remove { name: String, purge: bool },
     /// Makes a readable version current again, under a new number. Without a `number`, it is the
     /// newest that is not current.
-    Restore { name: String, number: Option<u64>, ttl: Option<Ttl> },
+    Restore {
+        name: String,
+        number: Option<u64>,
+        ttl: Option<Ttl>,
+        /// Whether it is refused if it would put a job's output in the place of an archive.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        spares_archive: bool,
+    },
     /// Sets how much longer a name's current version stays.
     SetTtl { name: String, ttl: Ttl },
     /// Ends the retention of older versions.

@@ -70,7 +70,12 @@ impl Version {
 impl Submission {
     /// Whether its output may have parity in place of copies: it is computed, and is no archive.
     pub fn may_be_striped(&self) -> bool {
-        matches!(self.input, Input::Versions(_)) && !describes_archive(&self.description)
+        matches!(self.input, Input::Versions(_)) && !self.makes_archive()
+    }
+
+    /// Whether its output will be an [archive](Version::is_archive).
+    pub(crate) fn makes_archive(&self) -> bool {
+        describes_archive(&self.description)
     }
 }
 

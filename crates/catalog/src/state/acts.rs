@@ -47,7 +47,8 @@ impl State {
         match act {
             Act::Remove { name, purge } => self.remove(user, &name, purge, wall_ms)?,
             Act::Restore { name, number, ttl } => {
-                let version = self.restore_whole(user, &name, number, ttl, wall_ms)?;
+                let version =
+                    self.restore_whole(user, &name, number, ttl, spares_archive, wall_ms)?;
                 return Ok(Acted::Restored(Box::new(version)));
             }
             Act::Publish(it) => {
@@ -123,6 +124,7 @@ impl State {
         name: &str,
         number: Option<u64>,
         ttl: Option<Ttl>,
+        spares_archive: bool,
         wall_ms: u64,
     ) -> Result<Version> {
         self.check_owner(user, name)?;
@@ -134,7 +136,11 @@ impl State {
         })?;
         let old = self.entry(name, Some(number))?;
         ensure!(old.superseded_ms.is_some(), Conflict, "{name}@{number} is current already");
-        self.check_ttl(user, ttl, old.is_computed)?;
+        if spares_archive {
+            self.check_restore(self.record(old))?;
+        }
+        let is_computed = self.is_under_policy(old);
+        self.check_ttl(user, ttl, is_computed)?;
         let version = Version {
             number: self.next_number(name),
             user: user.name.clone(),
@@ -143,8 +149,8 @@ impl State {
             ..self.record(old).clone()
         };
         let entry = self.entry_on_old_cells(&version, old.is_computed);
-        let expires_ms = self.deadline(user, name, ttl, entry.is_computed);
-        self.publish(&version, entry, expires_ms);
+        let deadline = self.deadline(user, name, ttl, is_computed);
+        self.publish(&version, entry, deadline);
         Ok(version)
     }
 

@@ -3,7 +3,7 @@
 use halocline_core::{Error, Op, Result, Stage, ensure, error};
 
 use super::State;
-use crate::{Input, Submission, Version};
+use crate::{Input, Overwrite, Submission, Version};
 
 impl Submission {
     fn brings_cells(&self) -> bool {
@@ -23,10 +23,29 @@ impl State {
         };
         let current = self.record(entry);
         let is_edit = matches!(submission.input, Input::Edit { .. });
-        if is_edit || overwrite.covers(current) || !current.is_archive() {
+        // Jobs are numbered as they are submitted, and an upload may commit long after that.
+        let is_later = matches!(overwrite, Overwrite::UpTo(first)
+            if current.cells.job != first && current.restored_from.is_none()
+                && self.names[&current.name].current_since >= Some(first));
+        if is_edit || overwrite.covers(current) && !is_later || !current.is_archive() {
             return Ok(());
         }
         Err(refusal(submission, current))
+    }
+
+    /// Refuses to bring back a job's output in place of an archive.
+    pub(super) fn check_restore(&self, old: &Version) -> Result<()> {
+        let name = &old.name;
+        ensure!(
+            old.is_archive()
+                || self.current(name).is_none_or(|(_, it)| !self.record(it).is_archive()),
+            Conflict,
+            "{name:?} holds imported or uploaded cells, which no job can compute again, and \
+             {name}@{} is a job's output; to replace them, pass --overwrite (overwrite in Python \
+             and HTTP)",
+            old.number
+        );
+        Ok(())
     }
 
     /// The rule for the commit of a job that 0.3.0 or an earlier release accepted. Their logs must

@@ -144,10 +144,11 @@ impl State {
         name: &str,
         number: Option<u64>,
         ttl: Option<Ttl>,
+        spares_archive: bool,
         wall_ms: u64,
     ) -> Result<Version> {
         let Some(number) = self.record_to_restore(name, number) else {
-            return self.restore(user, name, number, ttl, wall_ms);
+            return self.restore(user, name, number, ttl, spares_archive, wall_ms);
         };
         self.check_owner(user, name)?;
         self.check_ttl(user, ttl, self.entry(name, Some(number))?.is_computed)?;
@@ -155,16 +156,23 @@ impl State {
         let arrays = Vec::from_iter(members.iter().map(|(it, &at)| (array_name(name, it), at)));
         for (array, number) in &arrays {
             self.check_owner(user, array)?;
-            self.check_ttl(user, ttl, self.entry(array, Some(*number))?.is_computed)?;
+            let old = self.entry(array, Some(*number))?;
+            self.check_ttl(user, ttl, self.is_under_policy(old))?;
+            if spares_archive {
+                self.check_restore(self.record(old))?;
+            }
         }
-        let record = self.restore(user, name, Some(number), ttl, wall_ms)?;
+        let record = self.restore(user, name, Some(number), ttl, false, wall_ms)?;
         for (array, number) in arrays {
             if self.check_still_at(&array, Some(number)).is_err() {
-                self.restore(user, &array, Some(number), ttl, wall_ms)?;
+                self.restore(user, &array, Some(number), ttl, false, wall_ms)?;
             } else {
-                let is_computed = self.entry(&array, None)?.is_computed;
-                let expires_ms = self.deadline(user, &array, ttl, is_computed);
-                self.amend(&array, |name| name.expires_ms = expires_ms);
+                let is_computed = self.is_under_policy(self.entry(&array, None)?);
+                let super::expiry::Deadline { expires_ms, is_asked } =
+                    self.deadline(user, &array, ttl, is_computed);
+                self.amend(&array, |name| {
+                    (name.expires_ms, name.is_ttl_asked) = (expires_ms, is_asked)
+                });
             }
         }
         self.note_members(name, &Vec::from_iter(members.into_keys()))?;

@@ -55,7 +55,7 @@ impl State {
         shared: u64,
     ) {
         let job = &self.jobs[&version.cells.job].submission;
-        let (output, deadline) = (job.output.clone(), self.deadline_of(job));
+        let (output, deadline) = (job.output.clone(), self.deadline_of(job).expires_ms);
         let is_in_place = job.input.versions().any(|(name, ..)| name == output);
         let life = if is_in_place && job.ttl.is_none() && deadline == self.names[&output].expires_ms
         {

@@ -4,8 +4,21 @@ use std::time::Duration;
 
 use halocline_core::{Formula, Result, Stage, Stored, ensure, is_unnamed};
 
-use super::State;
+use super::{State, names::Entry};
 use crate::{Input, Policy, Quota, Source, Submission, Ttl, User, period_text, timeouts};
+
+/// When a current version is to be removed.
+pub(super) struct Deadline {
+    pub expires_ms: Option<u64>,
+    /// Whether its user asked for that. Only such a deadline outlasts a change into an archive.
+    pub is_asked: bool,
+}
+
+impl From<Option<u64>> for Deadline {
+    fn from(expires_ms: Option<u64>) -> Self {
+        Self { expires_ms, is_asked: false }
+    }
+}
 
 impl Submission {
     /// The source that is a version of its output, if some formula reads its cells.
@@ -22,24 +35,56 @@ impl Submission {
 }
 
 impl State {
-    /// Whether a job reads the version that it replaces. Its output then inherits that version's
-    /// expiry, and whether it counts as computed.
+    /// Whether a job reads the version that it replaces, or the dataset of an archive that it
+    /// replaces. Its output then inherits that version's expiry, and its freedom from the policy.
     fn is_in_place(&self, job: &Submission) -> bool {
         match job.input {
+            Input::Versions(_) if self.is_archived(job) => self.current(&job.output).is_some(),
             Input::Versions(_) if self.rules > 0 => job.own_source().is_some(),
             _ => job.input.versions().any(|(name, ..)| name == job.output),
         }
     }
 
-    /// Refuses to let a small array pass its freedom from the policy on to a larger one that is
-    /// computed from others. Giving that a ttl instead could lose the small one's cells.
+    fn is_archived(&self, job: &Submission) -> bool {
+        self.rules >= 4 && job.makes_archive()
+    }
+
+    /// Whether a version falls under the policy. No archive does.
+    pub(super) fn is_under_policy(&self, entry: &Entry) -> bool {
+        entry.is_computed && !(self.rules >= 4 && self.record(entry).is_archive())
+    }
+
+    /// Refuses to free computed cells from the policy: by making them part of an archive, or by
+    /// letting a small array pass its freedom on to a larger one that is computed from others. Giving
+    /// the result a ttl instead could lose cells that cannot be made again.
     pub(super) fn check_spread(&self, job: &Submission) -> Result<()> {
         let is_bound = self.rules > 0 && self.longest_ttl(&job.by(), true) != Ttl::Never;
-        let has_others = job.input.sources().iter().any(|source| source.name != job.output);
-        let is_larger = |own: &Source| job.program.output.region.cells() > own.region.cells();
+        if !is_bound || self.is_computed(job) {
+            return Ok(());
+        }
         ensure!(
-            !(is_bound && has_others && job.own_source().is_some_and(is_larger))
-                || self.is_computed(job),
+            !matches!(job.input, Input::Edit { .. })
+                || self.current(&job.output).is_none_or(|(_, it)| !self.is_under_policy(it)),
+            Denied,
+            "the policy limits how long computed arrays stay, so cells that were added to {:?} would \
+             expire with it; store them under another name",
+            job.output
+        );
+        let sources = job.input.sources();
+        let has_others = sources.iter().any(|source| source.name != job.output);
+        let is_free = |it: &&Source| {
+            self.owner(&it.name) == Some(job.user.as_str())
+                && self.current(&it.name).is_some_and(|(_, entry)| !self.is_under_policy(entry))
+        };
+        let free_cells = match job.own_source() {
+            Some(own) => own.region.cells(),
+            None if self.is_archived(job) => {
+                sources.iter().filter(is_free).map(|it| it.region.cells()).max().unwrap_or(0)
+            }
+            None => return Ok(()),
+        };
+        ensure!(
+            !has_others || job.program.output.region.cells() <= free_cells,
             Denied,
             "the policy limits how long computed arrays stay, and this would make {:?} a larger array that \
              is computed from others; write to another name",
@@ -52,6 +97,7 @@ impl State {
     /// cannot be made again from others does not.
     pub(super) fn is_computed(&self, job: &Submission) -> bool {
         match self.current(&job.output).filter(|_| self.is_in_place(job)) {
+            _ if self.is_archived(job) => false,
             Some((_, entry)) => entry.is_computed,
             None => matches!(job.input, Input::Versions(_)),
         }
@@ -80,29 +126,33 @@ impl State {
         name: &str,
         asked: Option<Ttl>,
         is_computed: bool,
-    ) -> Option<u64> {
+    ) -> Deadline {
         let usual = if is_computed { self.policy.default_ttl } else { Ttl::Never };
         let ttl = match is_unnamed(name) {
             true => asked.unwrap_or(Ttl::Never).min(Ttl::Ms(timeouts::UNNAMED_RESULT_MS)),
             false => asked.unwrap_or(usual).min(self.longest_ttl(user, is_computed)),
         };
-        let Ttl::Ms(period_ms) = ttl else { return None };
-        Some(self.clock_ms.saturating_add(period_ms))
+        let Ttl::Ms(period_ms) = ttl else { return None.into() };
+        let is_asked = self.rules >= 4 && (asked.is_some() || is_unnamed(name));
+        Deadline { expires_ms: Some(self.clock_ms.saturating_add(period_ms)), is_asked }
     }
 
-    pub(super) fn deadline_of(&self, job: &Submission) -> Option<u64> {
-        match job.ttl.is_none() && self.is_in_place(job) {
-            true => self.names[&job.output].expires_ms,
-            false => self.deadline(&job.by(), &job.output, job.ttl, self.is_computed(job)),
+    pub(super) fn deadline_of(&self, job: &Submission) -> Deadline {
+        if job.ttl.is_some() || !self.is_in_place(job) {
+            return self.deadline(&job.by(), &job.output, job.ttl, self.is_computed(job));
         }
+        let name = &self.names[&job.output];
+        let is_policys = !name.is_ttl_asked && name.current().is_some_and(|(_, it)| it.is_computed);
+        let expires_ms = name.expires_ms.filter(|_| !(is_policys && self.is_archived(job)));
+        Deadline { expires_ms, is_asked: name.is_ttl_asked }
     }
 
     pub(super) fn set_ttl(&mut self, user: &User, name: &str, ttl: Ttl) -> Result<()> {
         self.check_owner(user, name)?;
-        let is_computed = self.entry(name, None)?.is_computed;
+        let is_computed = self.is_under_policy(self.entry(name, None)?);
         self.check_ttl(user, Some(ttl), is_computed)?;
-        let expires_ms = self.deadline(user, name, Some(ttl), is_computed);
-        self.amend(name, |name| name.expires_ms = expires_ms);
+        let Deadline { expires_ms, is_asked } = self.deadline(user, name, Some(ttl), is_computed);
+        self.amend(name, |name| (name.expires_ms, name.is_ttl_asked) = (expires_ms, is_asked));
         Ok(())
     }
 

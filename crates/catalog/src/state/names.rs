@@ -10,7 +10,8 @@ use halocline_core::{Error, Result, StageId, Stripe, ensure, error, is_unnamed};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    State, datasets::Members, drafts::Draft, revivals::LastRevival, shard_table::ShardTable,
+    State, datasets::Members, drafts::Draft, expiry::Deadline, revivals::LastRevival,
+    shard_table::ShardTable,
 };
 use crate::{Located, Version};
 
@@ -26,6 +27,12 @@ pub(super) struct Name {
     pub bytes: u64,
     /// When the current version's time is up.
     pub expires_ms: Option<u64>,
+    /// See [`Deadline::is_asked`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_ttl_asked: bool,
+    /// The newest job at the time when the current version became current.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub current_since: Option<halocline_core::JobId>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_revival: Option<LastRevival>,
     /// A cluster that the name was restored from may have used any of its numbers up to this.
@@ -113,7 +120,14 @@ impl State {
     }
 
     /// Makes a version its name's current one. Whoever made it owns the name, if nobody does.
-    pub(super) fn publish(&mut self, version: &Version, entry: Entry, expires_ms: Option<u64>) {
+    pub(super) fn publish(
+        &mut self,
+        version: &Version,
+        entry: Entry,
+        deadline: impl Into<Deadline>,
+    ) {
+        let Deadline { expires_ms, is_asked } = deadline.into();
+        let since = (self.rules >= 4).then_some(halocline_core::JobId(self.last_job));
         let Version { name, number, cells, .. } = version;
         self.withdraw(name);
         if is_unnamed(name) {
@@ -126,6 +140,7 @@ impl State {
                 name.owner = version.user.clone();
             }
             (name.last_number, name.expires_ms) = (*number, expires_ms);
+            (name.is_ttl_asked, name.current_since) = (is_asked, since);
             name.bytes += entry.charge;
             name.readable.insert(*number, entry);
         });

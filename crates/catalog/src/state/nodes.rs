@@ -9,7 +9,7 @@ use halocline_core::{NodeId, Peer, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::{State, holdings::Discards};
-use crate::{DesiredState, NodeInfo, ReplicaSetId, ReplicaState, USUAL_PACE};
+use crate::{DesiredState, Input, NodeInfo, ReplicaSetId, ReplicaState, USUAL_PACE};
 
 /// No pace below this comes of bad luck.
 const SICK_PACE: u16 = 40;
@@ -98,6 +98,9 @@ impl State {
             None => Vec::new(),
         };
 
+        if self.rules >= 4 && self.nodes.get(&peer.id).is_some_and(|node| node.addr != peer.addr) {
+            self.readdress_jobs(&peer);
+        }
         self.roster_stamp += 1;
         let node = self.nodes.entry(peer.id).or_default();
         (node.addr, node.attempt) = (peer.addr, attempt);
@@ -119,6 +122,24 @@ impl State {
             self.enlist(peer.id);
         }
         Ok(self.roster_stamp)
+    }
+
+    /// Gives the running jobs a node's new address. A raised fence makes each coordinator locate
+    /// its nodes afresh, and costs the job no attempt.
+    fn readdress_jobs(&mut self, moved: &Peer) {
+        for id in Vec::from_iter(self.running.keys().copied()) {
+            let job = self.job_mut(id);
+            if let Input::Fresh(placement) | Input::Edit { placement, .. } =
+                &mut job.submission.input
+            {
+                placement.readdress(moved);
+            }
+            match (&job.coordinator, job.fence) {
+                (None, _) => {}
+                (_, fence) if job.submission.is_upload() => self.reopen(id, fence),
+                _ => job.fence += 1,
+            }
+        }
     }
 
     pub(super) fn retire(&mut self, id: NodeId, incarnation: u64) {
@@ -177,10 +198,11 @@ impl State {
     }
 
     /// How long versions are kept: the longest that any member asks for, so that no one node's
-    /// setting ends them early. A member that has not registered since an upgrade has not said, and
+    /// setting ends them early, nor its outage. A member that has not registered since an upgrade has not said, and
     /// nothing ends while it is still `awaited`.
     pub fn retention(&self, awaited: bool) -> Duration {
-        let asked = self.active_nodes().map(|(_, node)| node.info.retention);
+        let members = self.active_nodes().map(|(id, _)| id).chain(self.dead_nodes());
+        let asked = members.map(|id| self.nodes[&id].info.retention);
         let asked = asked.filter_map(|it| it.or(awaited.then_some(Duration::MAX)));
         asked.max().unwrap_or(Duration::MAX)
     }

@@ -59,6 +59,7 @@ pub fn derivation(request_id: &str, source: &Version, output: &str) -> Submissio
         vec![Formula { grid: 0, layout: None, operators: vec![read] }.into(); 2];
     submission.input = Input::Versions(vec![source.clone().into()]);
     submission.labels = source.labels.clone();
+    submission.description = r#"{"kind":"derive"}"#.into();
     submission
 }
 

@@ -105,6 +105,22 @@ async fn small_clusters_of_one_copy_simply_restart() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_outage_of_the_node_with_the_longest_retention_ends_no_version() {
+    let mut rig = Rig::new(9, 5);
+    (rig.config.retention, rig.config.dead_after) = (seconds(2), seconds(15));
+    rig.start_all(0..4).await;
+    rig.config.retention = seconds(600);
+    rig.start_all([4]).await;
+    rig.healthy().await;
+    for _ in 0..2 {
+        rig.create("sst", &[0, 1, 2]).await;
+    }
+    rig.cut_power([4]);
+    sleep(seconds(60)).await;
+    rig.node(0).open("sst", Some(1)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_version_is_kept_for_the_longest_retention_of_any_node() {
     let mut rig = Rig::new(8, 5);
     rig.config.retention = seconds(2);

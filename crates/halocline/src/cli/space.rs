@@ -18,6 +18,9 @@ pub enum Command {
         array: Named,
         #[command(flatten)]
         life: Life,
+        /// Let a job's output replace imported or uploaded cells
+        #[arg(long)]
+        overwrite: bool,
     },
     /// Drop replaced and removed versions now. A current version is never dropped
     Prune(Pruning),
@@ -85,8 +88,8 @@ pub struct Pruning {
 impl Command {
     pub async fn run(self, client: &Client, out: Output) -> Result<()> {
         match self {
-            Self::Restore { array: Named { name, version }, life } => {
-                let array = client.restore(&name, version, life.ttl).await?;
+            Self::Restore { array: Named { name, version }, life, overwrite } => {
+                let array = client.restore(&name, version, life.ttl, overwrite).await?;
                 let (old, new) = (array.restored_from.unwrap_or_default(), array.version);
                 out.show(&array, format_args!("Restored {name}@{old} as {name}@{new}."));
             }

@@ -99,6 +99,9 @@ pub struct Restore {
     pub version: Option<u64>,
     /// How long it is to stay, or else as the policy says.
     pub ttl: Option<String>,
+    /// Lets a job's output replace imported or uploaded cells.
+    #[serde(default)]
+    pub overwrite: bool,
 }
 
 /// Sets how much longer an array stays.

@@ -4,7 +4,7 @@ use halocline_core::{ErrorKind::*, NodeId, unnamed};
 
 use super::{Applied, HOUR_MS, State, by, failure, kind};
 use crate::{
-    Act, Acted, FIRST_USER as ADMIN, Pruning, Scope, Submission, Ttl, Version,
+    Act, Acted, FIRST_USER as ADMIN, Input, Overwrite, Pruning, Scope, Submission, Ttl, Version,
     state::change,
     tests::fixtures::{committed, creation, derivation, user},
 };
@@ -155,7 +155,7 @@ fn a_restore_moves_the_name_under_a_job_that_read_it_and_a_repeat_does_not() {
     let first = state.create("a", HOME);
     let job = state.start(derivation("r", &first, "a")).unwrap();
     state.create("a", HOME);
-    let act = Act::Restore { name: "a".into(), number: Some(1), ttl: None };
+    let act = Act::Restore { name: "a".into(), number: Some(1), ttl: None, spares_archive: false };
     let change = change::Act { request_id: "once".into(), user: user("ann"), act };
     let answer: Applied = state.run(change.clone()).unwrap();
     assert_eq!(failure(state.commit_on(&job, HOME)).kind, Conflict);
@@ -184,4 +184,42 @@ fn pruning_drops_what_a_rehearsal_says_and_no_more() {
     assert_eq!(prune(0), (400, [vec![4], vec![], vec![1]]));
     assert!(state.versions("d", 0).eq(&bobs));
     assert!(state.locate(reader.submission.input.sources()[0].cells, None).is_ok());
+}
+
+fn append(base: &Version) -> Submission {
+    let input = Input::Edit { base: Box::new(base.clone()), placement: <_>::default() };
+    Submission { input, ..creation("append", &base.name) }
+}
+
+#[test]
+fn an_append_ends_the_policys_deadline_but_not_its_users_and_cannot_evade_the_longest_ttl() {
+    let mut state = State::with_users();
+    let policy = |max_ttl| Act::SetPolicy { default_ttl: hours(2), max_ttl, default_quota: None };
+    state.ask(ADMIN, policy(None)).unwrap();
+    let source = state.create("source", HOME);
+    for (name, ttl, left) in [("usual", None, None), ("asked", hours(5), Some(5))] {
+        let output = state.make(ttl, derivation("", &source, name));
+        let archive = state.make(None, append(&output));
+        state.make(None, append(&archive));
+        assert_eq!(state.hours_left(name), left);
+        state.bring_back(name, None).unwrap();
+        assert_eq!(state.hours_left(name), None);
+    }
+    state.ask(ADMIN, policy(hours(8))).unwrap();
+    let output = state.make(None, derivation("", &source, "bound"));
+    assert_eq!(kind(state.start(append(&output))), Some(Denied));
+    state.make(None, append(&source));
+}
+
+#[test]
+fn a_resubmit_spares_an_archive_that_was_committed_after_its_first_try() {
+    let mut state = State::with_users();
+    let archive = state.create("a", HOME);
+    let slow = state.start(append(&archive)).unwrap();
+    let first = state.start(creation("first", "a")).unwrap();
+    let again =
+        |id| Submission { overwrite: Some(Overwrite::repeating(&first)), ..creation(id, "a") };
+    state.start(again("before")).unwrap();
+    committed(state.commit_on(&slow, HOME));
+    assert_eq!(kind(state.start(again("after"))), Some(Conflict));
 }

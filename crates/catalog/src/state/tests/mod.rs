@@ -136,7 +136,10 @@ impl State {
     }
 
     fn bring_back(&mut self, name: &str, number: Option<u64>) -> Result<Version> {
-        match self.ask("ann", Act::Restore { name: name.into(), number, ttl: None })? {
+        match self.ask(
+            "ann",
+            Act::Restore { name: name.into(), number, ttl: None, spares_archive: false },
+        )? {
             Acted::Restored(version) => Ok(*version),
             other => panic!("{other:?}"),
         }

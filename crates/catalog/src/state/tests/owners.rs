@@ -23,11 +23,11 @@ fn anyone_may_read_a_name_and_only_its_owner_or_an_administrator_may_change_it()
     let name = || String::from("a");
     let acts = [
         Act::SetTtl { name: name(), ttl: Ttl::Ms(1) },
-        Act::Restore { name: name(), number: None, ttl: None },
+        Act::Restore { name: name(), number: None, ttl: None, spares_archive: false },
         Act::Prune(Pruning { scope: Scope::Name(name()), keep: 2 }),
         Act::Prune(Pruning { scope: Scope::User("ann".into()), keep: 2 }),
         Act::Remove { name: name(), purge: false },
-        Act::Restore { name: name(), number: None, ttl: None },
+        Act::Restore { name: name(), number: None, ttl: None, spares_archive: false },
     ];
     for allowed in ["ann", ADMIN] {
         for act in &acts {

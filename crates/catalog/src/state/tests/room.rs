@@ -183,7 +183,7 @@ fn the_running_totals_equal_a_recount_whatever_is_done() {
             2 => Act::Prune(Pruning { scope: Scope::Name(name), keep: rng.u64(..4) }),
             3..7 => {
                 let number = state.next_number(&name).saturating_sub(rng.u64(..5));
-                Act::Restore { name, number: Some(number), ttl }
+                Act::Restore { name, number: Some(number), ttl, spares_archive: false }
             }
             7 | 8 => Act::SetTtl { name, ttl: ttl.unwrap_or(Ttl::Never) },
             _ => {

@@ -205,7 +205,12 @@ impl History {
         let prune = |scope| Act::Prune(Pruning { scope, keep: 2 });
         let acts = [
             Act::Remove { name: "mean".into(), purge: false },
-            Act::Restore { name: "mean".into(), number: Some(1), ttl: Some(Ttl::Never) },
+            Act::Restore {
+                name: "mean".into(),
+                number: Some(1),
+                ttl: Some(Ttl::Never),
+                spares_archive: false,
+            },
             Act::SetTtl { name: "mean".into(), ttl: Ttl::Ms(1 << 30) },
             prune(Scope::Name("mean".into())),
             prune(Scope::User("ann".into())),
@@ -214,7 +219,12 @@ impl History {
             Act::SetQuota { user: "bob".into(), quota: Some(Some(1 << 30)) },
             Act::SetPolicy { default_ttl: None, max_ttl: None, default_quota: Some(None) },
             Act::Remove { name: "mean".into(), purge: false },
-            Act::Restore { name: "mean".into(), number: None, ttl: Some(Ttl::Ms(1 << 30)) },
+            Act::Restore {
+                name: "mean".into(),
+                number: None,
+                ttl: Some(Ttl::Ms(1 << 30)),
+                spares_archive: false,
+            },
         ];
         for (number, act) in acts.into_iter().enumerate() {
             self.run(change::Act { request_id: number.to_string(), user: user("admin"), act });

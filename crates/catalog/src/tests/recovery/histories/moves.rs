@@ -446,6 +446,11 @@ async fn a_node_that_missed_an_abandoned_move_joins_the_next() {
 #[tokio::test(start_paused = true)]
 async fn a_twin_that_keeps_the_advertised_address_is_refused() {
     let (mut rig, _) = Rig::with_spares(61, 2).await;
+    // A simulated clock begins at its machine's first start, and the twins must differ in theirs.
+    rig.crash(4);
+    rig.start_all([4]).await;
+    rig.healthy().await;
+    sleep(seconds(3)).await;
     let registration = rig.receipts(&[4]);
     (5..7).for_each(|at| rig.machines[at].drive().roll_back(rig.machines[4].drive().snapshot()));
     rig.leave(5, Notice::Copied);
@@ -461,4 +466,20 @@ async fn a_twin_that_keeps_the_advertised_address_is_refused() {
         assert!(at == 6 || rig.receipts(&[4]) == registration);
     }
     rig.healthy().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn running_jobs_get_a_nodes_new_address_and_locate_their_nodes_afresh() {
+    let (mut rig, _) = Rig::with_spares(62, 1).await;
+    let placed = |node: &crate::Catalog| {
+        crate::Input::Fresh([(0, [node.me().clone()])].into_iter().collect())
+    };
+    let submission = crate::Submission { input: placed(rig.node(4)), ..creation("r", "new") };
+    let before = rig.node(0).submit(submission).await.unwrap();
+    rig.copy_folder(4, 5);
+    rig.start_all([5]).await;
+    rig.healthy().await;
+    let after = rig.node(1).job(before.id).await.unwrap();
+    assert_eq!(after.submission.input, placed(rig.node(5)));
+    assert!(after.fence > before.fence && after.attempts == before.attempts);
 }
