@@ -3,9 +3,14 @@
 use std::collections::BTreeSet;
 
 use halocline_core::{Error, Peer, Result, ensure, error};
+use tokio::time::timeout;
 
 use super::{Link, greetings::gather};
-use crate::{lineage::Hold, wire::Greeting};
+use crate::{
+    lineage::Hold,
+    timeouts,
+    wire::{Greeting, Request},
+};
 
 pub(crate) fn sealed_for_a_move() -> Error {
     error!(
@@ -93,9 +98,13 @@ impl Link {
         if !self.is_copy && !self.registered.initialized() {
             return Ok(());
         }
-        let answers = self.look_at([self.me.addr.clone()].into()).await;
+        // The leader delivers the greeting, since a node's calls to its own address never leave it.
+        let Some(leader) = self.leader() else { return Ok(()) };
+        let greet = Request::Greet { addr: self.me.addr.clone(), greeting: self.greeting() };
+        let answer = timeout(2 * timeouts::GREETING, self.send(&leader.peer, &greet)).await;
+        let Ok(Ok(Some(Greeting { process, .. }))) = answer else { return Ok(()) };
         ensure!(
-            answers.iter().all(|it| it.process == self.process),
+            process == self.process,
             Conflict,
             "another node is running at {}, which this one advertises; correct --advertise, and if \
              one folder is a copy of the other, stop one of the two for good",

@@ -247,7 +247,7 @@ async fn two_survivors_serve_reads_through_a_restart_and_take_jobs_once_there_ar
     let mut split = Split::new(6, 5).await;
     split.lose();
     split.recover().await.unwrap();
-    for at in split.ranks[3..].to_vec() {
+    for &at in &split.ranks[3..] {
         split.rig.cut_power([at]);
         split.rig.start_all([at]).await;
         assert_eq!(split.rig.open(at, "sst").await.as_ref(), Ok(&split.kept));
