@@ -98,6 +98,10 @@ impl Link {
         if !self.is_copy && !self.registered.initialized() {
             return Ok(());
         }
+        if !self.registered.initialized() {
+            // A node that has had a hold knows of no leader yet.
+            self.greet_all(self.contacts()).await;
+        }
         // The leader delivers the greeting, since a node's calls to its own address never leave it.
         let Some(leader) = self.leader() else { return Ok(()) };
         let greet = Request::Greet { addr: self.me.addr.clone(), greeting: self.greeting() };

@@ -46,7 +46,7 @@ impl State {
     fn act(&mut self, user: &User, act: Act, wall_ms: u64) -> Result<Acted> {
         match act {
             Act::Remove { name, purge } => self.remove(user, &name, purge, wall_ms)?,
-            Act::Restore { name, number, ttl } => {
+            Act::Restore { name, number, ttl, spares_archive } => {
                 let version =
                     self.restore_whole(user, &name, number, ttl, spares_archive, wall_ms)?;
                 return Ok(Acted::Restored(Box::new(version)));
