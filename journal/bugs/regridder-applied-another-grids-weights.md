@@ -6,7 +6,7 @@
 
 **Fix.** Weights are refused if some target cell's nearest source is further than another cell that has weights, by more than the two cells' diagonals. Threads that make the same `Regridder` at once also take the winner's stored weights, where all but one failed.
 
-**Tried or guessed first.** A plain limit on distance would refuse nearest-neighbour weights beyond a coast or the source's edge.
+**Tried or guessed first.** A plain limit on distance would refuse nearest-neighbour weights beyond a coast or the source's edge. The check first knew latitude and longitude only by name, and the tester of the fix passed it with `yt_ocean`. It also goes by CF's units and standard names.
 
 **What is left.** A grid that is shifted by a cell or two passes, since sound weights can look the same.
 

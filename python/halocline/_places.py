@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 from collections.abc import Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
@@ -93,8 +94,22 @@ def check_near(file: xr.Dataset, source: Grid, target: Grid) -> None:
 
 def _places(coords: Mapping[str, Any], sizes: Mapping[str, int]) -> list[Any]:
     """The latitude and the longitude of each cell, if the grid has them."""
-    pair = next((it for it in PAIRS if set(it) <= set(coords)), [])
+    pair = next((it for it in PAIRS if set(it) <= set(coords)), None) or _marked(coords)
     return [_degrees(coords[it].set_dims(dict(sizes))) for it in pair]
+
+
+def _marked(coords: Mapping[str, Any]) -> list[str]:
+    """The coordinates that CF's attributes mark as latitude and longitude, if just one is each."""
+
+    def marks(attrs: Mapping[str, Any], name: str, way: str) -> bool:
+        is_in_degrees = re.fullmatch(f"degrees?_?({way}|{way[0].upper()})", str(attrs.get("units")))
+        return bool(is_in_degrees) or str(attrs.get("standard_name")) == name
+
+    lats, lons = (
+        [own for own, it in coords.items() if marks(it.attrs, *kind)]
+        for kind in [("latitude", "north"), ("longitude", "east")]
+    )
+    return lats + lons if len(lats) == len(lons) == 1 else []
 
 
 def _points(coords: Mapping[str, Any], sizes: Mapping[str, int]) -> Any:

@@ -138,6 +138,8 @@ def test_a_reply_that_is_no_listing_is_asked_for_again(
     [
         (3, "zarr.json", 403),
         (2, ".zgroup", 403),
+        (3, "zarr.json", 404),
+        (2, ".zgroup", 404),
         (3, "lat/c/0", 404),
         (2, "lat/0", 404),
         (2, "lat/.zattrs", 404),

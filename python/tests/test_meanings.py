@@ -183,6 +183,16 @@ def test_weights_of_another_grid_are_refused(client: halocline.Client) -> None:
             halocline.Regridder(source, moved, weights=same)
 
 
+def test_a_grid_is_checked_whatever_its_coordinates_are_called(client: halocline.Client) -> None:
+    cells = square(8).rename(lat="yt", lon="xt")
+    cells.yt.attrs["units"], cells.xt.attrs["standard_name"] = "degrees_N", "longitude"
+    source, dims = client.put(fresh(), cells), ["yt", "xt"]
+    with pytest.raises(halocline.Invalid, match="not for these grids"):
+        halocline.Regridder(source, square(4), weights=taking(np.arange(16)), dims=dims)
+    same = halocline.Regridder(source, square(8), weights=taking(np.arange(64)), dims=dims)
+    np.testing.assert_array_equal(same(source).values, cells)
+
+
 def test_cells_beyond_the_source_or_its_mask_may_take_from_afar(client: halocline.Client) -> None:
     sea_cells = square(8)[:2]
     due = sea_cells.sel(lat=np.arange(20.0), lon=np.arange(20.0), method="nearest").values

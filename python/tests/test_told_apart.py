@@ -100,6 +100,15 @@ def test_a_share_of_mass_is_not_one_of_moles(site: Importer) -> None:
     assert_never_joined(site, paths, "its units are")
 
 
+def test_a_bare_number_takes_only_one_kind_of_share(site: Importer) -> None:
+    units = ["1", "kg/kg", "1", "mol/mol"]
+    first, *later, last = saved(site, *(day(at, units=it) for at, it in enumerate(units)))
+    name = site.load(first).name
+    for path in later:
+        site.cluster.run("import", path, name, "--append-dim", "time")
+    assert "its units are" in site.refusal(last, "--append-dim", "time", name=name)
+
+
 def test_units_in_latin1_are_kept_whatever_their_kind_of_string(site: Importer) -> None:
     paths = saved(site, day(0), day(1))
     for path, units in zip(paths, [b"\xb0C", b"\xb0F"], strict=True):

@@ -240,6 +240,13 @@ impl Files for Bucket {
         }
     }
 
+    fn is_lost(&self, path: &Path) -> io::Result<bool> {
+        let key = self.key(path)?;
+        let first = PaginatedListOptions { max_keys: Some(1), ..PaginatedListOptions::default() };
+        let page = self.run(self.clients().reader.list_paginated(Some(key.as_ref()), first))?;
+        Ok(page.result.objects.iter().any(|it| it.location == key && it.size > 0))
+    }
+
     fn resolve(&self, folder: &Path) -> io::Result<PathBuf> {
         Ok(folder.to_owned())
     }

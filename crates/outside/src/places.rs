@@ -147,6 +147,10 @@ impl Files for Places {
         self.find(url).and_then(|(allowed, path)| allowed.place.odd_keys(path, start))
     }
 
+    fn is_lost(&self, url: &Path) -> io::Result<bool> {
+        self.find(url).and_then(|(allowed, path)| allowed.place.is_lost(path))
+    }
+
     fn reaches(&self, url: &Path) -> bool {
         self.location_of(url).is_some()
     }

@@ -7,7 +7,11 @@ use regex::{Captures, Regex};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Calendar, Mappings, TimeUnits, counts_time, mapping::words, text, time::DAY, units::same_unit,
+    Calendar, Mappings, TimeUnits, counts_time,
+    mapping::words,
+    text,
+    time::DAY,
+    units::{is_sharper, same_unit},
 };
 use crate::exact;
 
@@ -94,6 +98,9 @@ impl Meaning {
     /// Takes each label that it lacks from another description of the same cells.
     pub fn complete(&mut self, other: &Self) {
         let mut other = other.clone();
+        if other.has_sharper_units(self) {
+            self.units = None;
+        }
         for (own, other) in self.texts().into_iter().zip(other.texts()) {
             *own = own.take().or(other.take());
         }
@@ -110,6 +117,9 @@ impl Meaning {
     /// The labels that it has and `known` lacks.
     pub fn beyond(mut self, known: &Self) -> Self {
         let mut known = known.clone();
+        if self.has_sharper_units(&known) {
+            known.units = None;
+        }
         for (own, known) in self.texts().into_iter().zip(known.texts()) {
             own.take_if(|_| known.is_some());
         }
@@ -119,6 +129,10 @@ impl Meaning {
             self.mappings = Mappings::default();
         }
         self
+    }
+
+    fn has_sharper_units(&self, other: &Self) -> bool {
+        self.units.as_ref().zip(other.units.as_ref()).is_some_and(|(a, b)| is_sharper(a, b))
     }
 
     /// Whether only `due` has units.

@@ -81,6 +81,12 @@ pub fn same_unit(a: &str, b: &str) -> bool {
     a.trim() == b.trim() || parse(a).zip(parse(b)).is_some_and(|(a, b)| a.equals(&b))
 }
 
+/// Whether `a` is the unit `b`, and also says what it is a ratio of.
+pub fn is_sharper(a: &str, b: &str) -> bool {
+    let units = (a != b).then(|| parse(a).zip(parse(b))).flatten();
+    units.is_some_and(|(a, b)| a.equals(&b) && a.powers.len() > b.powers.len())
+}
+
 struct Unit {
     scale: f64,
     /// A base unit that has cancelled stays, with a power of 0.
@@ -289,7 +295,10 @@ mod tests {
     fn a_ratio_agrees_with_a_bare_number_but_not_with_a_ratio_of_something_else() {
         let ratios = ["kg kg-1", "mol/mol", "m3 m-3"];
         for a in ratios {
-            assert!(same_unit(a, "1") && same_unit("fraction", a));
+            for row in SPELLINGS {
+                let agrees = |b: &&str| [same_unit(a, b), same_unit(b, a)];
+                assert!(row.iter().all(|b| agrees(b) == [row[0] == "1"; 2]), "{a} and {row:?}");
+            }
             assert_eq!(ratios.map(|b| same_unit(a, b)), ratios.map(|b| a == b));
         }
         let others = ["umol/mol", "uL/L", "ppm", "mg/kg"];

@@ -48,6 +48,11 @@ pub trait Files: Send + Sync {
         Ok(Vec::new())
     }
 
+    /// Whether a listing names a file that could not be found, as a server's may.
+    fn is_lost(&self, _: &Path) -> io::Result<bool> {
+        Ok(false)
+    }
+
     /// Whether a path is in the tree at all. What lies beyond is none of the reader's business.
     fn reaches(&self, _: &Path) -> bool {
         true

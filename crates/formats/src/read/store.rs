@@ -67,15 +67,18 @@ pub fn find(files: &dyn Files, path: &Path) -> io::Result<(PathBuf, String)> {
     Err(io::Error::other("there is no such file, or it is an empty folder"))
 }
 
-/// Whether a folder has a file of Zarr's metadata. A refusal says that it has none only if the
-/// folder's listing agrees.
+/// Whether a folder has a file of Zarr's metadata. It has none only if a listing agrees.
 fn has_file(files: &dyn Files, folder: &Path, name: &str) -> io::Result<bool> {
     let path = folder.join(name);
     if !files.reaches(&path) {
         return Ok(false);
     }
     let is_unlisted = || files.list(folder).is_ok_and(|all| all.iter().all(|it| it.name != *name));
-    match files.open(&path) {
+    let found = files.open(&path).and_then(|file| match file {
+        None if files.is_lost(&path)? => Err(io::Error::other("it is listed but was not found")),
+        file => Ok(file),
+    });
+    match found {
         Ok(file) => Ok(file.is_some()),
         Err(cause) if cause.kind() == io::ErrorKind::PermissionDenied && is_unlisted() => Ok(false),
         Err(cause) => {
