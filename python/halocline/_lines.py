@@ -63,6 +63,10 @@ class Lines(Builder):
         return self._then("transform", dim=dim, target=levels, target_data=along)
 
 
+#: The attributes by which a fit says that its labels were dates in digits.
+FITTED_DIGITS = ("fit_units", "fit_calendar")
+
+
 def polyval(coord: Plan | xr.DataArray, coeffs: Plan, degree_dim: str = "degree") -> Plan:
     """A fitted polynomial's values at some labels, as `xarray.polyval`."""
     import xarray as xr  # noqa: PLC0415 - xarray is slow to import.
@@ -77,6 +81,10 @@ def polyval(coord: Plan | xr.DataArray, coeffs: Plan, degree_dim: str = "degree"
             numbers.where(coord.variable.notnull()), coord.coords, attrs=numbers.attrs
         )
     labels = coord if isinstance(coord, Builder) else coeffs._plan(values(coord))
+    if "fit_units" in coeffs.attrs:
+        digits = {name[4:]: it for name, it in coeffs.attrs.items() if name in FITTED_DIGITS}
+        labels = labels if "units" in coord.attrs else labels.assign_attrs(digits)
+        coeffs = coeffs.drop_attrs()
     x, powers = labels._then("positions"), coeffs[degree_dim].values.tolist()
     result = coeffs.sel({degree_dim: max(powers)}, drop=True)
     for power in reversed(range(max(powers))):

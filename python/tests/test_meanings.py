@@ -163,6 +163,30 @@ def test_numpy_does_not_call_an_unread_plan_different(sst: Any) -> None:
         np.array_equal(sst + 0, DATA)
 
 
+def test_differences_of_dates_meet_only_in_one_unit(client: halocline.Client) -> None:
+    def span(*hours: int) -> Any:
+        times = np.datetime64("2020", "ns") + np.array(hours, "m8[h]")
+        array = client.put(fresh(), xr.DataArray([1.0, 2, 3], {"time": times}))
+        return array.idxmax("time") - array.idxmin("time"), array.cumidxmax("time").diff("time")
+
+    (days, daily), (hours, _) = span(0, 24, 48), span(0, 6, 12)
+    for own in days, run(daily), daily.sum("time"):
+        with pytest.raises(halocline.Invalid, match="days in one and hours in the other"):
+            (own > hours).compute()
+    assert (days * 24 - hours).item() == 36
+    assert (run(run(daily) * 24) - hours).values.tolist() == [12, 12]
+
+
+def test_a_fit_along_digits_reads_bare_numbers_as_digits(client: halocline.Client) -> None:
+    time = "time", [20200130.0, 20200131, 20200201], {"units": "day as %Y%m%d.%f"}
+    cells = client.put(fresh(), xr.DataArray([1.0, 2, 3], {"time": time}, "time"))
+    fit = cells.polyfit("time", 1).polyfit_coefficients
+    for coeffs in fit, run(fit):
+        got = halocline.polyval(xr.DataArray([20200202.0], dims="time"), coeffs).compute()
+        np.testing.assert_allclose(got, [4])
+        assert "fit_units" not in got.attrs
+
+
 def square(side: int) -> xr.DataArray:
     axis = np.arange(float(side))
     return xr.DataArray(np.arange(side**2.0).reshape(side, side), {"lat": axis, "lon": axis})

@@ -3,16 +3,18 @@
 use halocline_core::{Attrs, Coord, CoordValues, DType, Result, ensure, error};
 
 use super::{
-    Date, Meaning, chain, counts, counts_time,
+    Date, Meaning, TimeUnits, chain, counts, counts_time,
     dates::calendar,
     digits::has_digit_dates,
     is_time,
     join::{express, time_units},
-    positions, time_step, without_gaps,
+    positions, text, time_step, without_gaps,
 };
 
 /// The attributes that make numbers times. xarray marks durations with a `dtype`.
 const TIME: [&str; 3] = ["units", "calendar", "dtype"];
+/// Differences of dates are plain numbers. This attribute says what they count.
+const SPAN: &str = "span_units";
 
 /// The kinds of number, from those that stay what they are under the most arithmetic.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,16 +34,20 @@ pub enum Sense {
 pub struct Scale {
     /// The numbers 0 and 1, with those attributes.
     ticks: Coord,
+    /// What they count, if they are differences of dates.
+    span: Option<String>,
 }
 
 impl Scale {
     /// That of the cells or the coordinate with these attributes.
     pub fn of(attrs: &Attrs) -> Self {
+        let span = text(attrs, SPAN).filter(|_| !attrs.contains_key("units")).map(Into::into);
         let names = TIME.into_iter().chain(["positive"]);
         let attrs =
             names.filter_map(|name| Some((name.into(), attrs.get(name)?.clone()))).collect();
         let values = CoordValues::Numbers(DType::Int8, vec![0, 1].into());
-        Self { ticks: Coord { name: "cells".into(), dims: vec!["cells".into()], values, attrs } }
+        let ticks = Coord { name: "cells".into(), dims: vec!["cells".into()], values, attrs };
+        Self { ticks, span }
     }
 
     /// What kind of numbers they are.
@@ -59,6 +65,26 @@ impl Scale {
         time_step(&self.ticks).ok().flatten()
     }
 
+    /// Whether they are differences of dates.
+    pub fn is_span(&self) -> bool {
+        self.span.is_some()
+    }
+
+    /// Makes these the attributes of differences between dates on this scale.
+    pub fn mark_spans(&self, attrs: &mut Attrs) {
+        Self::forget_time(attrs);
+        let unit = text(&self.ticks.attrs, "units").and_then(|it| it.split_whitespace().next());
+        if let Some(unit) = unit.filter(|_| self.step().is_some()) {
+            attrs.insert(SPAN.into(), unit.to_lowercase().into());
+        }
+    }
+
+    /// The attributes of a fit along this scale. Labels without units cannot show that they are digits.
+    pub fn of_fit(&self) -> Attrs {
+        let named = |name| Some((format!("fit_{name}"), self.ticks.attrs.get(name)?.clone()));
+        TIME.into_iter().filter(|_| self.sense() == Sense::Digits).filter_map(named).collect()
+    }
+
     /// A coordinate of these values on this scale.
     pub fn with_values(&self, values: CoordValues) -> Coord {
         Coord { values, ..self.ticks.clone() }
@@ -66,7 +92,7 @@ impl Scale {
 
     /// Removes the attributes that make numbers times.
     pub fn forget_time(attrs: &mut Attrs) {
-        attrs.retain(|name, _| !TIME.contains(&name.as_str()));
+        attrs.retain(|name, _| !TIME.contains(&name.as_str()) && name != SPAN);
     }
 
     /// Refuses two dates, or two durations, unless a number means the same time in each.
@@ -75,6 +101,7 @@ impl Scale {
         let what = match (self.sense(), other.sense()) {
             (Sense::Duration, Sense::Duration) => "durations",
             (Sense::Date | Sense::Digits, Sense::Date | Sense::Digits) => "dates",
+            _ if self.is_span() || other.is_span() => return self.check_same_step(other),
             _ => return Ok(()),
         };
         let is_same =
@@ -84,14 +111,16 @@ impl Scale {
 
     /// Refuses to add durations to dates that have another unit.
     pub fn check_same_step(&self, other: &Self) -> Result<()> {
-        let are_times = self.sense() > Sense::Quantity && other.sense() > Sense::Quantity;
-        self.ensure_agrees(!are_times || self.step() == other.step(), "time", other)
+        let are_times = [self, other].iter().all(|it| it.sense() > Sense::Quantity || it.is_span());
+        let step =
+            |it: &Self| it.step().or_else(|| Some(TimeUnits::elapsed(it.span.as_ref()?)?.step));
+        self.ensure_agrees(!are_times || step(self) == step(other), "time", other)
     }
 
     fn ensure_agrees(&self, agrees: bool, what: &str, other: &Self) -> Result<()> {
         let [a, b] = [self, other].map(|it| {
             let shown = ["units", "calendar"].iter().filter_map(|name| it.ticks.attrs.get(*name));
-            Vec::from_iter(shown.map(ToString::to_string)).join(", ")
+            Vec::from_iter(shown.map(ToString::to_string).chain(it.span.clone())).join(", ")
         });
         ensure!(
             agrees,

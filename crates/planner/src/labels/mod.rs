@@ -270,17 +270,18 @@ impl Described {
 
     /// Makes its cells plain numbers, if they are times of a kind that comes after this one.
     pub fn keep_only(&mut self, kept: Sense) {
-        if self.scale().sense() > kept {
+        let scale = self.scale();
+        if scale.sense() > kept || scale.is_span() && kept == Sense::Quantity {
             Scale::forget_time(Arc::make_mut(&mut self.attrs));
         }
     }
 
     /// Refuses arrays whose cells are times, unless a number means the same time in each.
     pub fn check_clocks<'a>(arrays: impl Iterator<Item = &'a Self>) -> Result<()> {
-        let mut firsts = BTreeMap::<Sense, Scale>::new();
+        let mut firsts = BTreeMap::<_, Scale>::new();
         for scale in arrays.map(Self::scale) {
             firsts.values().try_for_each(|first| first.check_same_times(&scale))?;
-            firsts.entry(scale.sense()).or_insert(scale);
+            firsts.entry((scale.sense(), scale.is_span())).or_insert(scale);
         }
         Ok(())
     }

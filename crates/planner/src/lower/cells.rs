@@ -1,6 +1,6 @@
 //! Steps in which each cell depends on the same cell of each operand.
 
-use std::cmp::Ordering;
+use std::{cmp::Ordering, sync::Arc};
 
 use halocline_core::{Binary, DType, Function, Operand, Result, ensure};
 use halocline_formats::Sense;
@@ -46,7 +46,9 @@ impl Lowering<'_> {
             // A date plus or minus anything else is a date.
             let sign = if op.function == Function::Add { 1 } else { -1 };
             let [left, right] = [left, right].map(|it| i32::from(it.sense() >= Sense::Date));
-            if left + sign * right != 1 {
+            if (left, sign * right) == (1, -1) {
+                own_labels.scale().mark_spans(Arc::make_mut(&mut value.labels.attrs));
+            } else if left + sign * right != 1 {
                 value.labels.keep_only(Sense::Duration);
             }
         }
@@ -54,7 +56,7 @@ impl Lowering<'_> {
             // A multiple of a duration is one. Scaling nanoseconds is how they are converted.
             let is_multiple =
                 argument.array().is_none() && !(with.reflected && op.function == Function::Divide);
-            if !is_multiple || value.labels.scale().step() == Some(1) {
+            if !is_multiple || value.labels.scale().step().is_none_or(|step| step == 1) {
                 value.labels.keep_only(Sense::Quantity);
             }
         }

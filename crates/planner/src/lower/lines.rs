@@ -6,7 +6,7 @@ use halocline_core::{
     Action, Coord, Cut, DType, Fold, Function, Index, LineKind, Lines, Polyfit, Pools, Quantile,
     Region, Regrid, Result, Totals, Transform, ensure, error, limits,
 };
-use halocline_formats::{Sense, counts_time};
+use halocline_formats::{Scale, Sense, counts_time};
 
 use super::{
     Lowering,
@@ -191,7 +191,8 @@ impl Lowering<'_> {
         let groups = by.as_ref().map(|by| Groups::new(value, by)).transpose()?;
         let is_along = groups.as_ref().is_none_or(|groups| groups.axis == axis);
         ensure!(is_along, Invalid, "the groups of a fit must lie along {dim:?}");
-        let x = since_epoch(&index_of(value, dim)?)?;
+        let along = index_of(value, dim)?;
+        let x = since_epoch(&along)?;
         let mut sorted = x.clone();
         sorted.sort_by(f64::total_cmp);
         let is_sound = sorted.is_sorted_by(|a, b| a < b) && x.iter().all(|x| x.is_finite());
@@ -202,7 +203,7 @@ impl Lowering<'_> {
         let labels = (index("degree", DType::Int64, powers), degree + 1);
         let kind = LineKind::Fit { degree, x: x.into(), pools };
         let mut fit = self.by_pool(value, (vec![axis], groups), labels, kind)?;
-        fit.labels.attrs = Arc::default();
+        fit.labels.attrs = Scale::of(&along.attrs).of_fit().into();
         Ok(fit)
     }
 

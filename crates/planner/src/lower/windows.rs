@@ -1,11 +1,13 @@
 //! Steps in which each cell depends on those near it.
 
+use std::sync::Arc;
+
 use halocline_core::{
     Action, Compensation, DType, Edge, Fold, Function, MissingTaps, Operand, Pick, Reach, Region,
     Result, Rolling, RollingWindow, Scalar, Side, Stencil, StencilKind, Weights, ensure, error,
     limits,
 };
-use halocline_formats::{duration, time_step};
+use halocline_formats::{Sense, duration, time_step};
 
 use super::{Lowering, broadcast::Argument, interpolate::positions};
 use crate::{
@@ -146,6 +148,10 @@ impl Lowering<'_> {
             Invalid,
             "{dim:?} has too few cells, {len}, for {n} differences"
         );
+        let scale = value.labels.scale();
+        if n > 0 && scale.sense() == Sense::Date {
+            scale.mark_spans(Arc::make_mut(&mut value.labels.attrs));
+        }
         let is_bool = value.schema.dtype == DType::Bool;
         let function = if is_bool { Function::NotEqual } else { Function::Subtract };
         for done in 0..u64::from(n) {
