@@ -269,6 +269,9 @@ impl State {
             self.reusable
                 .insert(id, Work { since_ms: self.clock_ms, stages, purpose, reservation });
         }
+        if !committed {
+            self.note_abandoned_work(id);
+        }
         self.labels.release(&job.submission.pieces(), self.clock_ms);
         for cells in BTreeSet::from_iter(job.submission.input.versions().map(|(.., cells)| cells)) {
             self.discard_if_unused(cells);

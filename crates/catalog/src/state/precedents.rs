@@ -93,6 +93,28 @@ impl State {
         }
     }
 
+    /// Notes that a job which has ended without a commit left its work on its source's replicas, where
+    /// its coordinator has not said otherwise. One that only followed a precedent leaves that to stand.
+    pub(super) fn note_abandoned_work(&mut self, id: JobId) {
+        let (job, own) = (self.jobs[&id].clone(), self.precedents.get(&id));
+        let source = job.submission.placed_with();
+        if self.rules < 4 || own.is_none() && job.precedent.is_some() {
+            return;
+        }
+        let Some(Ok(Located { placement, .. })) = source.map(|it| self.locate(it, None)) else {
+            return;
+        };
+        let mut precedent = Precedent { source, ..self.precedent(id) };
+        for (index, stage) in job.submission.program.stages.iter().enumerate() {
+            let nodes = precedent.nodes.entry(index as u32).or_default();
+            for shard in job.submission.layout_of(index).shards(&stage.output) {
+                let replicas = || placement.replicas(shard).iter().map(|it| it.id).collect();
+                nodes.entry(shard).or_insert_with(replicas);
+            }
+        }
+        self.remember(id, !precedent.stripes.is_empty(), precedent);
+    }
+
     fn keeps_work_of(&self, Remembered { cells, .. }: &Remembered) -> bool {
         self.versions.contains_key(cells)
             || self.reusable.get(&cells.job).is_some_and(|work| cells.index < work.stages)

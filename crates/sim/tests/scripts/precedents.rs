@@ -340,6 +340,31 @@ fn a_resubmit_finds_finished_work_although_all_of_its_source_has_moved() {
 }
 
 #[test]
+fn a_cancelled_jobs_work_is_found_although_all_of_its_source_has_moved() {
+    let (cluster, hold_reports) =
+        crate::miscalculation::reticent(Setup { nodes: 9, ..Setup::new(0) });
+    play(&cluster, async |client, source| {
+        client.always_reuse();
+        let steps = json!([{"op": "abs"}]);
+        hold_reports(true);
+        let job = client.derive(&source, &steps, "b").await.unwrap();
+        cluster.sleep(SECOND / 2).await;
+        assert_eq!(client.cancel(&job).await.state, JobState::Cancelled);
+        hold_reports(false);
+        let replicas = nodes_of(&cluster, &locate(&cluster, &source).await, 0);
+        for state in [DesiredState::Drain, DesiredState::Stay] {
+            settled(client).await;
+            for &node in &replicas {
+                assert!(client.set_desired_state(node, state).await);
+            }
+        }
+        cluster.sleep(SECOND).await;
+        assert_eq!(derive(client, &source, &steps).await.1.stats.counts["chunks_computed"], 0);
+        settled(client).await;
+    });
+}
+
+#[test]
 fn a_resubmit_finds_the_work_of_stripes_that_dissolved() {
     for seed in 0..4 {
         let mut setup = Setup { nodes: 9, dead_after: 600 * SECOND, ..Setup::new(seed) };
