@@ -56,6 +56,11 @@ NEEDS = [
         f"the tests of 5,000 connections: raise `ulimit -Hn` to {OPEN_FILES}",
     ),
     Need(
+        "namespaces",
+        os.geteuid() == 0 and all(map(shutil.which, ["cc", "nft", "ip", "mkfs.ext4", "ncgen"])),
+        "the scripts of open bugs: run as root, with nftables, iproute2, e2fsprogs and netcdf-bin",
+    ),
+    Need(
         "newest_libraries",
         Version(version("xarray")) >= Version("2026.12"),
         "the cases that old releases of NumPy, xarray and zarr cannot do: use Python 3.12 or later",
