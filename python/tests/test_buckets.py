@@ -154,6 +154,19 @@ def test_a_listed_key_that_cannot_be_read_is_not_taken_for_absent(
     assert key in site.refusal(f"s3://{BUCKET}/{store}/sst")
 
 
+@pytest.mark.xfail(reason="an object's time must be the one in its listing", strict=True)
+def test_open_one_object_may_be_listed_with_another_time(
+    site: Importer, bucket: Careless, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def shift(page: bytes) -> bytes:
+        before, key, after = page.partition(b"/sst/c/0/0/0<")
+        return before + key + after.replace(b"T00:00:", b"T00:01:", 1)
+
+    store = offer_store(site, bucket, data := sea(2, 3, 2))
+    monkeypatch.setattr(bucket, "spoil_listing", shift)
+    xr.testing.assert_equal(site.load(f"s3://{BUCKET}/{store}").to_xarray(), data)
+
+
 def test_a_refused_key_that_is_not_listed_is_absent(site: Importer, bucket: Careless) -> None:
     store = offer_store(site, bucket, data := sea(2, 3, 2))
     for key in [it for it in bucket.objects if it.startswith(store)]:

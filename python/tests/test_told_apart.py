@@ -117,6 +117,15 @@ def test_units_in_latin1_are_kept_whatever_their_kind_of_string(site: Importer) 
     assert_never_joined(site, paths, "its units are")
 
 
+@pytest.mark.xfail(reason="an open bug", strict=True)
+def test_open_units_in_latin1_that_differ_only_beyond_ascii(site: Importer) -> None:
+    paths = saved(site, day(0), day(1))
+    for path, units in zip(paths, ["mg/m²", "mg/m³"], strict=True):
+        with h5py.File(path, "r+") as file:
+            file["sst"].attrs["units"] = units.encode("latin1")
+    assert_never_joined(site, paths, "its units are")
+
+
 def test_a_dataset_keeps_global_attributes_in_latin1(site: Importer) -> None:
     (path,) = saved(site, day(0))
     with h5py.File(path, "r+") as file:
