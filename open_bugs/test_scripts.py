@@ -1,6 +1,6 @@
 """Each script shows an open bug on real nodes, and so is expected to fail.
 
-A script exits with 1 while its bug exists, with 0 once it is fixed, and with 2 if its set-up failed.
+A script exits with 1 while its bug exists, 0 once it is fixed, and 2 if its set-up failed.
 `--control` leaves out its trigger. A fix brings a quick test of its own, and deletes the script.
 """
 
