@@ -51,6 +51,12 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [The shape of the catalog crate](catalog-shape.md) | Typed requests, one view with every cache, golden bytes, and invariants that the simulator checks |
 | [Restarting a voter](voter-restart.md) | It learns a floor before it votes |
 | [Recovering the catalog](recovery.md) | A new generation from the newest surviving log, which assumes the worst of what it lacks |
+| [Provisional recoveries](provisional-recoveries.md) | A recovery outranks nothing until it has had all its voters |
+| [Removals](removals.md) | Each call that destroys a stored file is listed, with its proof |
+| [Stripes that do not fit](stripes-that-do-not-fit.md) | Their members get copies |
+| [Checked backups](checked-backups.md) | A second node reads every file |
+| [Whole datasets](datasets.md) | Drafts, which one commit publishes |
+| [Scales](scales.md) | One type says what numbers mean |
 | [When a URL expires](url-expiry.md) | By the catalog's clock or most voters' dates, and logged before it is reported |
 | [Stand-ins](stand-ins.md) | They copy, and make a new group |
 | [Growth, drains and repair](growth.md) | A fourth keeper arrives first, and only a change of members moves data |
@@ -129,5 +135,5 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [The rig](rig.md) | The data path on one machine, with a slow disk and link for each node |
 | [Targets](targets.md) | Each target, and how far it is met |
 | [Old bugs, tried again](regressions.md) | One, about memory, had partly come back in 0.4.0, and is fixed |
-| [Bugs](bugs/) | One file for each: who found it, its cause, its fix and its test |
+| [Bugs](bugs/README.md) | A table of those of 0.4.0, and one file for each: who found it, its cause, its fix and its test |
 | [Peers](peers.md) | Dask, on one machine and on twelve |
