@@ -109,9 +109,10 @@ impl State {
         self.recovered.is_restore = true;
     }
 
-    /// The highest job id or version number so far.
+    /// The highest job id or version number so far, or that a restore has skipped.
     fn newest_number(&self) -> u64 {
-        self.names.values().map(Name::last_number).fold(self.last_job, u64::max)
+        let numbers = self.names.values().map(|name| Name::last_number(name).max(name.floor));
+        numbers.fold(self.last_job.max(self.restores.floor), u64::max)
     }
 
     fn begin(

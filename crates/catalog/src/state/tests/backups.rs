@@ -101,6 +101,15 @@ fn a_restore_replaces_nothing_and_uses_no_number_twice() {
 }
 
 #[test]
+fn a_recovery_skips_the_numbers_that_follow_a_restores_floor() {
+    let mut state = State::restoring();
+    state.restores.floor = 1 << 41;
+    let lost = state.next_number("new");
+    state.recover(1, &[1, 2, 3].map(halocline_core::NodeId).into(), ID, 1 << 41);
+    assert!(state.next_number("new") > lost + 1000);
+}
+
+#[test]
 fn a_job_that_release_0_4_0_logged_needs_no_restore_and_skips_no_numbers() {
     let (mut state, mut submission) = (State::with_nodes(3), revival("x", 1));
     submission.revival.as_mut().unwrap().part = None;
