@@ -79,7 +79,25 @@ The rows' parts are deletion and rollback (1), votes and commits (2), placement 
 | The tester of upkeep | Eight are fixed | [outage-ended-the-retention](outage-ended-the-retention.md), [restore-took-a-datasets-record-alone](restore-took-a-datasets-record-alone.md), [overwrite-unshared-older-versions](overwrite-unshared-older-versions.md), [restore-of-a-backup-reused-numbers](restore-of-a-backup-reused-numbers.md), [delete-took-a-version-for-purge](delete-took-a-version-for-purge.md), [restore-stored-an-undo-twice](restore-stored-an-undo-twice.md), [up-skipped-two-checks](up-skipped-two-checks.md) | The charge after two undos was not tried |
 | The tester of the fixes for files and labels | Thirteen are fixed | [regressions-of-the-fixes-for-labels](regressions-of-the-fixes-for-labels.md) | Units in Latin-1 are open. So is a regression: an object that is listed with another time is refused |
 | The tester of the fixes for the core | One is fixed | [restore-of-a-backup-reused-numbers](restore-of-a-backup-reused-numbers.md) | A regression is open: a rerun beside a dead node is charged for its substitutes. Counting only the planned replicas' bricks has not been tried |
-| The tester of the fixes for datasets | Four regressions are open | | An undo drops steps that were appended by variable, and an older record cannot be restored. Noting the variables' versions when a record is superseded should end both. Two spellings of a unit, and an append after a fixed variable's removal, are refused |
+| The tester of the fixes for datasets | Five regressions are open | | An undo drops steps that were appended by variable, and an older record cannot be restored. Noting the variables' versions when a record is superseded should end both. Two spellings of a unit, and an append after a fixed variable's removal, are refused. A failed `store` loses its finished drafts |
+
+No tester has tried the fixes for repair and recovery.
+
+## What the fixes cost
+
+Commits 640b9dfb and a704ea97 took turns on one 32-core machine, as release builds. The fixes for recovery came later, and were not timed.
+The first five rows are on the [rig](../rig.md)'s `even`, which checks an eighth of each output. The others are on five local nodes. Their outputs were checked whole, and their backups by `restore-backup --check`.
+
+| Case | 0.4.0, in three runs | With the fixes |
+|---|---|---|
+| `cumsum`, s | 7.81, 7.67, 7.84 | 7.74, 8.06, 8.01 |
+| `ffill`, s | 9.07, 8.23, 8.16 | 8.38, 8.19, 8.46 |
+| `cummax`, s | 6.44, 6.31, 6.20 | 6.29, 6.56, 6.38 |
+| `smooth`, s | 11.10, 10.87, 11.06 | 10.77, 11.06, 11.04 |
+| `cumsum`, with two nodes killed after 2 s | 12.00, 13.87, 14.05 | 14.57, 12.98, 13.58 |
+| `cumsum` of 32 × 64 × 64 cells, the median of five, ms | 30, 32, 35 | 31, 31, 35 |
+| A first backup of 293 MiB, ms | 527, 623, 777 | 628, 686, 684 |
+| A second, with nothing changed, ms | 52, 59, 66 | 96, 104, 103 |
 
 ## Fault tests that were eased
 
@@ -92,6 +110,7 @@ Three simulator scripts failed when the fixes for repair shifted its timing, and
 `a_total_that_is_asked_of_every_replica_is_still_found_once_by_each` and `the_stretches_of_a_brick_may_be_cut_off_at_every_point` failed on a trial build whose nodes drew one more random number. They are unchanged, and may hold only for their seeds.
 
 `the_answer_to_a_plan_is_checked_with_two_nodes_down` has six nodes, since with five it had three faults. It should also assert that five refuse the plan.
+The test of two survivors that restart together expects a second `recover`, since what it asserted was row 1.3. The changed script of row 2.2 shows little, because no wrong copy is left to link.
 
 ## Tests that were not seen to fail
 
