@@ -1,5 +1,4 @@
-"""Promises and . One variable of a `store` fails, and the repeat computes the finished ones
-again. 0.4.0 reuses them.
+"""One variable of a `store` fails, and the repeat computes the finished ones again.
 
 In the control the first `store` succeeds.
 """

@@ -14,7 +14,10 @@ from sets_support import day
 def main():
     lab = Cluster(5)
     client = lab.connect()
-    steps = client["sea.temp"].read()[:, 0].tolist
+
+    def steps():
+        return client["sea.temp"].read()[:, 0].tolist()
+
     client.put("sea", day(0))
     for number in 1, 2:
         if CONTROL:
