@@ -8,8 +8,10 @@
 
 **Tried or guessed first.** A plain limit on distance would refuse nearest-neighbour weights beyond a coast or the source's edge. The check first knew latitude and longitude only by name, and the tester of the fix passed it with `yt_ocean`. It also goes by CF's units and standard names.
 
-**What is left.** A grid that is shifted by a cell or two passes, since sound weights can look the same.
+**Shifted grids** passed that check, and we wrongly wrote that they cannot be seen. One cell's weights can look sound, but a map's cannot. Each cell's weighted centre is compared with its label, and the weights are refused if most are off by the same whole number of source cells.
 
-**Tests.** `test_weights_of_another_grid_are_refused` and `test_cells_beyond_the_source_or_its_mask_may_take_from_afar` in `test_meanings.py`. `test_regrid.py` multiplies by random matrices, and so turns this check off.
+**What has no fix.** Sound nearest-neighbour weights are off by up to half a cell, and by any distance for a few points beyond a coast. The file is then the same, byte for byte, as one for the grid that was given.
+
+**Tests.** `test_weights_of_another_grid_are_refused`, `test_weights_of_a_shifted_grid_are_refused` and `test_cells_beyond_the_source_or_its_mask_may_take_from_afar` in `test_meanings.py`. `test_regrid.py` multiplies by random matrices, and so turns this check off.
 
 **Cost.** A matrix that is no regridding is refused if both grids have a latitude and a longitude.

@@ -78,6 +78,7 @@ def check_near(file: xr.Dataset, source: Grid, target: Grid) -> None:
     has_weight = abs(file["S"].values) > 0
     rows, columns = (file[it].values[has_weight].astype(int) - 1 for it in ("row", "col"))
     slack = _diagonals(old)[columns] + _diagonals(new)[rows] + np.deg2rad(DEGREES)
+    _check_centred(old, new, rows, columns, file["S"].values[has_weight])
     old, new = old.reshape(-1, 3), new.reshape(-1, 3)
     # By how much each cell's nearest source lies beyond its neighbours.
     excess = np.full(len(new), np.nan)
@@ -90,6 +91,36 @@ def check_near(file: xr.Dataset, source: Grid, target: Grid) -> None:
                 f"{columns[rows == row][0]} of the source, and from none that is near it; give the "
                 "grids that the weights were made for, in the same order"
             )
+
+
+def _check_centred(old: Any, new: Any, rows: Any, columns: Any, weights: Any) -> None:
+    """Refuses weights by which most cells of a map take from one side, as on a shifted grid.
+
+    Sound weights centre on their cell, to within half a source cell. Those at an edge or a coast do
+    not, but they lean different ways.
+    """
+    if old.ndim != 3 or new.ndim != 3 or min(*old.shape, *new.shape) < 3:
+        return
+    shape, edges = old.shape[:2], sum(new.shape[:2])
+    sizes, new = _diagonals(new), new.reshape(-1, 3)
+    cells, first = np.unique(rows, return_index=True)
+    sums = [np.bincount(rows, weights * it[columns])[cells] for it in old.reshape(-1, 3).T]
+    place = np.unravel_index(columns[first], shape)
+    steps = np.stack([np.gradient(old, axis=axis)[place] for axis in (0, 1)], axis=1)
+    with np.errstate(all="ignore"):
+        away = new[cells] - np.transpose(sums / np.linalg.norm(sums, axis=0))
+        shift = (steps @ away[..., None])[..., 0] / np.square(steps).sum(axis=-1)
+    # The middle of a large cell's area is a little nearer the equator than its label is.
+    is_off = (abs(shift) > 0.6).any(axis=1) & (np.linalg.norm(away, axis=1) > sizes[cells] / 20)
+    due = np.transpose(place) + shift.round()
+    is_off &= ((due >= 0) & (due < shape)).all(axis=1)
+    shifts, counts = np.unique(shift[is_off].round().astype(int), axis=0, return_counts=True)
+    if counts.max(initial=0) > max(len(cells) / 2, edges):
+        raise Invalid(
+            f"the weights are not for these grids: most of the target's cells lie "
+            f"{shifts[counts.argmax()].tolist()} source cells from those that they take from; give "
+            "the grids that the weights were made for"
+        )
 
 
 def _places(coords: Mapping[str, Any], sizes: Mapping[str, int]) -> list[Any]:

@@ -154,8 +154,7 @@ def test_a_listed_key_that_cannot_be_read_is_not_taken_for_absent(
     assert key in site.refusal(f"s3://{BUCKET}/{store}/sst")
 
 
-@pytest.mark.xfail(reason="an object's time must be the one in its listing", strict=True)
-def test_open_one_object_may_be_listed_with_another_time(
+def test_one_object_may_be_listed_with_another_time(
     site: Importer, bucket: Careless, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     def shift(page: bytes) -> bytes:

@@ -207,6 +207,34 @@ def test_weights_of_another_grid_are_refused(client: halocline.Client) -> None:
             halocline.Regridder(source, moved, weights=same)
 
 
+def along_one_axis(old: Any, new: Any, method: str) -> Any:
+    if method != "conservative":
+        gaps = abs(new[:, None] - old)
+        return np.eye(len(old))[gaps.argmin(1)] if method == "nearest" else (1 - gaps).clip(0)
+    half = (new[1] - new[0]) / 2
+    shared = np.minimum.outer(new + half, old + 0.5) - np.maximum.outer(new - half, old - 0.5)
+    return shared.clip(0) / half / 2
+
+
+@pytest.mark.parametrize("step", [0.4, 1.0, 3.0])
+@pytest.mark.parametrize("method", ["nearest", "bilinear", "conservative"])
+def test_weights_of_a_shifted_grid_are_refused(
+    client: halocline.Client, method: str, step: float
+) -> None:
+    old, new = np.arange(24.0), np.arange(1.25, 22, step)
+    matrix = np.kron(*[along_one_axis(old, new, method)] * 2)
+    rows, columns = matrix.nonzero()
+    weights = taking(columns).assign(row=("n_s", rows + 1), S=("n_s", matrix[rows, columns]))
+    target, cells = xr.Dataset(coords={"lat": new, "lon": new}), square(24)
+    source = client.put(fresh(), cells)
+    got = halocline.Regridder(source, target, weights=weights)(source).values
+    np.testing.assert_allclose(got.ravel(), matrix @ cells.values.ravel())
+    for moved in {"lon": old + 1}, {"lat": old - 1}:
+        shifted = client.put(fresh(), cells.assign_coords(moved))
+        with pytest.raises(halocline.Invalid, match="not for these grids"):
+            halocline.Regridder(shifted, target, weights=weights)
+
+
 def test_a_grid_is_checked_whatever_its_coordinates_are_called(client: halocline.Client) -> None:
     cells = square(8).rename(lat="yt", lon="xt")
     cells.yt.attrs["units"], cells.xt.attrs["standard_name"] = "degrees_N", "longitude"

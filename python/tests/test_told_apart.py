@@ -117,13 +117,73 @@ def test_units_in_latin1_are_kept_whatever_their_kind_of_string(site: Importer) 
     assert_never_joined(site, paths, "its units are")
 
 
-@pytest.mark.xfail(reason="an open bug", strict=True)
-def test_open_units_in_latin1_that_differ_only_beyond_ascii(site: Importer) -> None:
-    paths = saved(site, day(0), day(1))
-    for path, units in zip(paths, ["mg/m²", "mg/m³"], strict=True):
-        with h5py.File(path, "r+") as file:
-            file["sst"].attrs["units"] = units.encode("latin1")
+def in_latin1(site: Importer, kind: Any, *units: str) -> list[Path]:
+    paths = saved(site, *(day(nth) for nth in range(len(units))))
+    for nth, (path, text) in enumerate(zip(paths, units, strict=True)):
+        stand_in = "#" * len(text)
+        file = day(nth, units=stand_in)
+        if kind == "hdf5":
+            with h5py.File(path, "r+") as opened:
+                opened["sst"].attrs["units"] = text.encode("latin1")
+            continue
+        path.unlink()
+        if kind == "zarr":
+            file.to_zarr(path, zarr_format=2, consolidated=False)
+        else:
+            file.to_netcdf(path, format=kind, engine="netcdf4")
+        header = path / "sst" / ".zattrs" if kind == "zarr" else path
+        header.write_bytes(header.read_bytes().replace(stand_in.encode(), text.encode("latin1")))
+    return paths
+
+
+@pytest.mark.parametrize("kind", ["hdf5", "NETCDF3_CLASSIC", "NETCDF3_64BIT_DATA", "zarr"])
+def test_units_in_latin1_that_differ_only_beyond_ascii(site: Importer, kind: str) -> None:
+    paths = in_latin1(site, kind, "mg/m²", "mg/m³")
     assert_never_joined(site, paths, "its units are")
+    assert site.load(paths[0]).attrs["units"] == "mg/m²"
+
+
+def test_units_that_were_stored_with_a_mark_take_one_spelling(site: Importer) -> None:
+    name = site.load(*saved(site, day(-1, units="mg/m\ufffd"))).name
+    square, cubic = in_latin1(site, "NETCDF3_CLASSIC", "mg/m²", "mg/m³")
+    site.cluster.run("import", square, name, "--append-dim", "time")
+    assert "its units are" in site.refusal(cubic, "--append-dim", "time", name=name)
+
+
+def logged(*dates: str) -> xr.Dataset:
+    return xr.Dataset({"sst": ("row", np.ones(len(dates))), "when": ("row", list(dates))})
+
+
+@pytest.mark.parametrize("has_dates", [True, False])
+@pytest.mark.parametrize(
+    "dates",
+    [
+        ["31/01/2020", "01/02/2020", "02/02/2020", "1/2/2020"],
+        ["01/31/20", "02/01/20", "02/02/20", "02/01/20"],
+        ["20-12-31", "21-01-01", "21-01-02", "21-01-01"],
+        ["31.12.2019 06:00", "31.12.2019 18:00", "01.01.2020", "31.12.2019 6:00 PM"],
+        ["31-Jan-20", "01-Feb-20", "02-Feb-20", "01-FEB-20"],
+    ],
+)
+def test_a_day_in_any_countrys_order_is_appended_once(
+    site: Importer, dates: list[str], has_dates: bool
+) -> None:
+    start = logged(dates[0]) if has_dates else logged(dates[0]).drop_vars("when")
+    first, *later, again = saved(site, start, *map(logged, dates[1:]))
+    name = site.load(first).name
+    for path in later:
+        site.cluster.run("import", path, name, "--append-dim", "row")
+    assert "it already has" in site.refusal(again, "--append-dim", "row", name=name)
+    assert site.client.open(name).shape == (3,)
+
+
+def test_such_days_are_joined_as_listed_and_never_by_their_text(site: Importer) -> None:
+    dates = ["31/01/2020", "01/02/2020"]
+    pattern = f"{saved(site, *map(logged, dates))[0].parent}/*.nc"
+    assert "--key none" in site.refusal(pattern, "--concat-dim", "row")
+    for key in ["none", "when"]:
+        array = site.load(pattern, "--concat-dim", "row", "--key", key)
+        assert array["when"].values.tolist() == dates
 
 
 def test_a_dataset_keeps_global_attributes_in_latin1(site: Importer) -> None:

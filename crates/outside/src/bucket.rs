@@ -145,6 +145,13 @@ impl Bucket {
         }
     }
 
+    /// An object's state by a listing, if that has it.
+    fn listed(&self, key: &Key) -> io::Result<Option<ObjectMeta>> {
+        let first = PaginatedListOptions { max_keys: Some(1), ..PaginatedListOptions::default() };
+        let page = self.run(self.clients().reader.list_paginated(Some(key.as_ref()), first))?;
+        Ok(page.result.objects.into_iter().find(|it| it.location == *key))
+    }
+
     /// Whether an object only marks a folder of the same name, as some tools make one do.
     async fn is_marker(&self, object: &ObjectMeta) -> Result<bool, Error> {
         let mut below = self.clients().reader.list(Some(&object.location));
@@ -241,10 +248,7 @@ impl Files for Bucket {
     }
 
     fn is_lost(&self, path: &Path) -> io::Result<bool> {
-        let key = self.key(path)?;
-        let first = PaginatedListOptions { max_keys: Some(1), ..PaginatedListOptions::default() };
-        let page = self.run(self.clients().reader.list_paginated(Some(key.as_ref()), first))?;
-        Ok(page.result.objects.iter().any(|it| it.location == key && it.size > 0))
+        Ok(self.listed(&self.key(path)?)?.is_some_and(|it| it.size > 0))
     }
 
     fn resolve(&self, folder: &Path) -> io::Result<PathBuf> {
@@ -321,6 +325,17 @@ impl Blob for Object {
 
     fn stamp(&self) -> Stamp {
         stamp(&self.meta)
+    }
+
+    fn has_stamp(&self, due: Stamp) -> io::Result<bool> {
+        // A server may list an object with another time than it gives with it. A listing is then
+        // compared with a listing, and all else must agree.
+        let is_as_listed = |listed: ObjectMeta| {
+            let own = ObjectMeta { last_modified: listed.last_modified, ..self.meta.clone() };
+            stamp(&listed) == due && stamp(&own) == due
+        };
+        Ok(self.stamp() == due
+            || self.bucket.listed(&self.meta.location)?.is_some_and(is_as_listed))
     }
 
     fn read(&self, offset: u64, len: usize) -> io::Result<Bytes> {

@@ -3,8 +3,8 @@
 use halocline_core::{Coord, CoordValues, Result};
 
 use super::{
-    Date, Position, counts, counts_time, digits::has_digit_dates, is_time, join::time_units,
-    positions, text,
+    Date, Position, UnsureDate, counts, counts_time, digits::has_digit_dates, is_time,
+    join::time_units, positions, text,
 };
 use crate::series::gather;
 
@@ -14,6 +14,7 @@ const TIME_NAMES: [&str; 4] = ["time", "times", "date", "year"];
 /// How surely a coordinate gives times, from the least.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Sign {
+    Unsure,
     Named,
     Declared,
     Dated,
@@ -24,8 +25,10 @@ fn sign(coord: &Coord) -> Option<Sign> {
         Some(Sign::Dated)
     } else if is_declared_time(coord) || is_time(&coord.attrs) || has_digit_dates(coord) {
         Some(Sign::Declared)
+    } else if is_called_time(coord) {
+        Some(Sign::Named)
     } else {
-        is_called_time(coord).then_some(Sign::Named)
+        UnsureDate::all(coord).map(|_| Sign::Unsure)
     }
 }
 

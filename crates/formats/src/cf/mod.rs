@@ -19,6 +19,7 @@ mod ticks;
 mod time;
 mod timeline;
 mod units;
+mod unsure;
 mod written;
 
 pub use calendar::Calendar;
@@ -45,6 +46,7 @@ pub use ticks::Ticks;
 pub use time::{SECOND, TimeUnits, duration};
 pub use timeline::{NOT_A_TIME, Timeline, counts, with_missing_times};
 pub use units::same_unit;
+pub(crate) use unsure::UnsureDate;
 pub use written::{Date, write_instant};
 
 use halocline_core::Attrs;

@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeMap, sync::LazyLock};
 
+use encoding_rs::mem::{encode_latin1_lossy, is_str_latin1};
 use regex::Regex;
 
 /// Symbols, names, and the definition. Symbols match in their own case, and names in any case and
@@ -78,13 +79,23 @@ const LONGEST: usize = 256;
 
 /// Whether a number means the same in both units.
 pub fn same_unit(a: &str, b: &str) -> bool {
-    a.trim() == b.trim() || parse(a).zip(parse(b)).is_some_and(|(a, b)| a.equals(&b))
+    a.trim() == b.trim()
+        || spells_out(a, b)
+        || spells_out(b, a)
+        || parse(a).zip(parse(b)).is_some_and(|(a, b)| a.equals(&b))
 }
 
-/// Whether `a` is the unit `b`, and also says what it is a ratio of.
+/// Whether `a` is the unit `b`, and also says what it is a ratio of, or what its marks stand for.
 pub fn is_sharper(a: &str, b: &str) -> bool {
     let units = (a != b).then(|| parse(a).zip(parse(b))).flatten();
-    units.is_some_and(|(a, b)| a.equals(&b) && a.powers.len() > b.powers.len())
+    spells_out(a, b) || units.is_some_and(|(a, b)| a.equals(&b) && a.powers.len() > b.powers.len())
+}
+
+/// Whether `marked` is what releases before 0.5.0 stored for `text` in Latin-1.
+fn spells_out(text: &str, marked: &str) -> bool {
+    marked.contains(char::REPLACEMENT_CHARACTER)
+        && is_str_latin1(text)
+        && String::from_utf8_lossy(&encode_latin1_lossy(text)) == marked
 }
 
 struct Unit {

@@ -156,7 +156,7 @@ impl Date {
 }
 
 /// The month, from 1, whose English name starts with these letters.
-fn month_named(letters: &str) -> Option<i64> {
+pub(super) fn month_named(letters: &str) -> Option<i64> {
     let letters = letters.to_lowercase();
     (1..).zip(MONTHS).find(|(_, name)| name.starts_with(&letters)).map(|(month, _)| month)
 }

@@ -102,6 +102,11 @@ pub trait Blob: Send + Sync {
     /// Its state when it was opened.
     fn stamp(&self) -> Stamp;
 
+    /// Whether it is in the state for which opening it, or [a walk](Files::walk), gave this stamp.
+    fn has_stamp(&self, stamp: Stamp) -> io::Result<bool> {
+        Ok(self.stamp() == stamp)
+    }
+
     /// Makes any later change show in its state. A store to a mapped page shows only if the page
     /// has been written out since the last one.
     fn flush(&self) {}

@@ -87,7 +87,11 @@ impl Files for Pinned {
                 Some(pins) => pins.0.get(&key(path)).copied(),
                 None => *self.seen.lock().entry(path.to_owned()).or_insert(stamp),
             };
-            if stamp == due { Ok(file) } else { Err(changed()) }
+            let is_as_due = match file.as_ref().zip(due) {
+                Some((file, due)) => file.has_stamp(due)?,
+                None => stamp == due,
+            };
+            if is_as_due { Ok(file) } else { Err(changed()) }
         });
         let watched = |file| Arc::new(Watched { file, failure: self.failure.clone() }) as _;
         Ok(noted(&self.failure, file)?.map(watched))

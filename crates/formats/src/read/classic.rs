@@ -1,6 +1,9 @@
 //! NetCDF-3 files.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, LazyLock},
+};
 
 use bytes::Bytes;
 use halocline_core::{Attrs, DType, Region, Result, ensure, error, limits};
@@ -9,6 +12,8 @@ use netcdf_reader::{
     Error, NcFile, NcGroup, NcSliceInfo, NcSliceInfoElem, NcVariable,
     classic::{data::compute_record_stride, header::parse_header},
 };
+use regex::bytes::Regex;
+use serde_json::Value;
 
 use super::{
     damaged,
@@ -16,7 +21,7 @@ use super::{
     finished::{Gaps, Search},
     netcdf::{self, Contents},
     stored::{Fetch, Stored, bytes_of},
-    unwritten,
+    text, unwritten,
 };
 use crate::{
     files::{Blob, fault},
@@ -82,6 +87,7 @@ pub fn open(file: Arc<dyn Blob>) -> Result<Dataset> {
         netcdf::variable(netcdf::name(&it.name), &it.dimensions, &it.dtype, &it.attributes)
     };
     let mut variables: Vec<_> = root.variables.iter().map(variable).collect();
+    restore_units(&front, root, &mut variables);
     netcdf::join_characters(&mut variables, |it| it.content == Content::Text);
     let padded =
         root.variables.iter().map(|it| (netcdf::name(&it.name), it.name.clone())).collect();
@@ -91,6 +97,24 @@ pub fn open(file: Arc<dyn Blob>) -> Result<Dataset> {
     let file =
         Box::new(Classic { file: Arc::new(parsed), bytes: file, padded, records, uncounted });
     Ok(Dataset { variables, groups, damaged: BTreeMap::new(), file })
+}
+
+/// Reads units again from the header, since the library marks each byte that is not UTF-8.
+fn restore_units(header: &[u8], root: &NcGroup, variables: &mut [Variable]) {
+    // The name's length, the padded name, the type of characters, their count, and they themselves.
+    static UNITS: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"(?-u)\x05units\x00{6}\x02\x00{3,7}[^\x00]([^\x00]*)").expect("it is valid")
+    });
+    let mut stored = UNITS.captures_iter(header);
+    let mut global = netcdf::attrs(&root.attributes);
+    for attrs in [&mut global].into_iter().chain(variables.iter_mut().map(|it| &mut it.attrs)) {
+        if let Some(Value::String(units)) = attrs.get_mut("units")
+            && units.contains(char::REPLACEMENT_CHARACTER)
+            && let Some(found) = stored.find(|it| String::from_utf8_lossy(&it[1]) == *units)
+        {
+            *units = text::units(&found[1]).into();
+        }
+    }
 }
 
 fn parse(file: &Arc<dyn Blob>) -> Result<NcFile> {

@@ -69,7 +69,12 @@ fn unlisted_clocks(dataset: &Dataset, of: &Variable, coords: &[Coord]) -> Result
     }
     let mut sides = Vec::from_iter(of.dims.iter().zip(&of.shape));
     sides.sort_by_key(|(dim, _)| !dim.to_lowercase().contains("time"));
-    let mut found = sides.into_iter().map(|(dim, &len)| dates_along(dataset, of, coords, dim, len));
+    let is_untimed = !coords.iter().any(cf::holds_times);
+    let are_unsure = |it: &Coord| is_untimed && cf::UnsureDate::all(it).is_some();
+    let kinds: [&dyn Fn(&Coord) -> bool; 2] = [&cf::has_dates, &are_unsure];
+    let mut found = kinds.into_iter().flat_map(|kind| {
+        sides.iter().map(move |&(dim, &len)| dates_along(dataset, of, coords, (dim, len), kind))
+    });
     found.find(|it| !it.as_ref().is_ok_and(Vec::is_empty)).unwrap_or(Ok(Vec::new()))
 }
 
@@ -78,8 +83,8 @@ fn dates_along(
     dataset: &Dataset,
     of: &Variable,
     coords: &[Coord],
-    dim: &str,
-    len: u64,
+    (dim, len): (&str, u64),
+    are_dates: &dyn Fn(&Coord) -> bool,
 ) -> Result<Vec<Coord>> {
     let mut free = room::COORD_BYTES.saturating_sub(coords.iter().map(room::bytes).sum());
     let mut clocks = Vec::new();
@@ -100,7 +105,7 @@ fn dates_along(
             Err(cause) if cause.kind == ErrorKind::Invalid => continue,
             read => read?,
         };
-        if cf::has_dates(&clock) && room::bytes(&clock) <= free {
+        if are_dates(&clock) && room::bytes(&clock) <= free {
             free -= room::bytes(&clock);
             clocks.push(clock);
         }

@@ -23,6 +23,7 @@ use super::{
     halves::{Half, is_half},
     misread,
     stored::{Fetch, Stored, bytes_of},
+    text,
     unwritten::Unwritten,
 };
 use crate::{cf, grid, numbers::with_type};
@@ -167,10 +168,12 @@ fn is_scale(attribute: &Attribute) -> bool {
 }
 
 /// An attribute's text, with a mark for each byte that is not UTF-8, as netCDF4 gives it.
+/// Units get no marks.
 pub fn lossy_text(attribute: &Attribute) -> Option<String> {
     // The library gives the bytes of a single string of variable length, and else references, in
     // which there are zeros.
-    let text = String::from_utf8_lossy(&attribute.raw_data);
+    let decode = if attribute.name == "units" { text::units } else { String::from_utf8_lossy };
+    let text = decode(&attribute.raw_data);
     match attribute.datatype {
         Datatype::String { .. } => Some(text.trim_end_matches('\0').into()),
         Datatype::VarLen { kind: VarLenKind::String, .. } if !text.contains('\0') => {

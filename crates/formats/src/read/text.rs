@@ -1,6 +1,6 @@
 //! Texts that are stored as bytes, in the encoding that their `_Encoding` attribute names.
 
-use std::collections::HashMap;
+use std::{borrow::Cow, collections::HashMap};
 
 use encoding_rs::Encoding;
 use halocline_core::{Attrs, Result, ensure, error};
@@ -44,6 +44,11 @@ pub fn decode<'a>(attrs: &Attrs, texts: impl Iterator<Item = &'a [u8]>) -> Resul
         Ok(text)
     };
     texts.map(checked).collect()
+}
+
+/// Units that are not UTF-8 are read as Latin-1. That keeps every byte, so `m²` is never `m³`.
+pub fn units(bytes: &[u8]) -> Cow<'_, str> {
+    str::from_utf8(bytes).map_or_else(|_| encoding_rs::mem::decode_latin1(bytes), Cow::from)
 }
 
 /// The library's name for one of Python's.

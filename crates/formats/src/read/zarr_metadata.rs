@@ -105,7 +105,12 @@ fn parse(key: &str, bytes: &[u8]) -> Result<Attrs> {
     static WORDS: LazyLock<Regex> = LazyLock::new(|| {
         Regex::new(r#""(?:[^"\\]|\\.)*"|(NaN|-?Infinity)"#).expect("the pattern is valid")
     });
-    let text = String::from_utf8_lossy(bytes);
+    static UNITS: LazyLock<regex::bytes::Regex> = LazyLock::new(|| {
+        regex::bytes::Regex::new(r#"(?-u)"units"\s*:\s*"[^"]*"#).expect("the pattern is valid")
+    });
+    let bytes = UNITS
+        .replace_all(bytes, |it: &regex::bytes::Captures| super::text::units(&it[0]).into_owned());
+    let text = String::from_utf8_lossy(&bytes);
     let values =
         WORDS.split(&text).map(|bare| bare.matches([',', '[', '{']).count()).sum::<usize>();
     let most = limits::JSON_VALUES;

@@ -80,6 +80,7 @@ fn rounded_repeat(old: &Coord, new: &Coord) -> Option<usize> {
 fn index<'a>(header: &'a Header, dim: &str, key: Option<&Key>) -> Result<&'a Coord> {
     let mut times = cf::clocks(&header.own, dim);
     times.retain(|it| key.is_none_or(|key| key.labels.is_empty() || key.labels.contains(&it.name)));
+    times.retain(|it| !is_unsure(it));
     match (cf::index(&header.own, dim), &times[..]) {
         (Some(only), _) | (None, &[only]) => Ok(only),
         (None, []) => Err(error!(
@@ -91,6 +92,11 @@ fn index<'a>(header: &'a Header, dim: &str, key: Option<&Key>) -> Result<&'a Coo
     }
 }
 
+/// Whether a coordinate's dates can be read in several ways, and so give no order.
+fn is_unsure(coord: &Coord) -> bool {
+    cf::UnsureDate::all(coord).is_some()
+}
+
 /// The order of the files' first steps: by the dimension's own coordinate, and then by each label
 /// of the key. Files that these do not tell apart stay as they were listed.
 fn by_first_step(headers: &[Header], dim: &str, key: &Key) -> Vec<usize> {
@@ -98,7 +104,9 @@ fn by_first_step(headers: &[Header], dim: &str, key: &Key) -> Vec<usize> {
         let [own, like] = [header, &headers[0]].map(|it| it.own.iter().find(|it| it.name == name));
         match (cf::ranks(own?, like?), &own?.values) {
             (Ok(ranks), _) => Some((ranks[0], String::new())),
-            (_, CoordValues::Text(texts)) => Some((Position::default(), texts[0].clone())),
+            (_, CoordValues::Text(texts)) if !is_unsure(own?) => {
+                Some((Position::default(), texts[0].clone()))
+            }
             _ => None,
         }
     };

@@ -108,8 +108,9 @@ fn text_codes(parts: &[&[String]]) -> Vec<Vec<Code>> {
     let mut code = |text| {
         let text = Some(str::trim(text)).filter(|text| !text.is_empty())?;
         let date = are_dates.then(|| cf::text_date(text)).flatten();
+        let other = || cf::UnsureDate::parse(text).ok_or(text);
         let (label, next) =
-            (date.map(|(whole, part)| (whole, part.to_bits())).ok_or(text), seen.len());
+            (date.map(|(whole, part)| (whole, part.to_bits())).ok_or_else(other), seen.len());
         Some(*seen.entry(label).or_insert(next))
     };
     parts.iter().map(|texts| texts.iter().map(|text| code(text)).collect()).collect()

@@ -9,7 +9,7 @@ use halocline_core::{Coord, CoordValues, DType, Digest, Result, ensure, limits};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    cf::{self, ASSUME_SAME, SECOND, Ticks},
+    cf::{self, ASSUME_SAME, SECOND, Ticks, UnsureDate},
     exact,
     numbers::{cast, cells},
     series::{Labelled, agree},
@@ -24,6 +24,7 @@ pub struct Unkept {
     /// The hash of each level, place or coordinate of the grid.
     places: BTreeMap<String, String>,
     /// The earliest and the latest date along each dimension, or of each `dim/name` if it has several.
+    /// Dates that can be read in several ways have an entry for each way, with `?0` and so on added.
     dates: BTreeMap<String, [Instant; 2]>,
 }
 
@@ -43,9 +44,13 @@ impl Unkept {
             1 => dim.to_owned(),
             _ => format!("{dim}/{}", time.name),
         };
+        let dates = clocks.iter().filter_map(|time| Some((name(time), ends(time)?)));
+        let unsure = clocks.iter().flat_map(|time| {
+            unsure_ends(time).map(|(way, ends)| (format!("{}?{way}", name(time)), ends))
+        });
         Self {
             places: places.map(|own| (own.name.clone(), hash(own))).collect(),
-            dates: clocks.iter().filter_map(|time| Some((name(time), ends(time)?))).collect(),
+            dates: dates.chain(unsure).collect(),
         }
     }
 
@@ -68,9 +73,13 @@ impl Unkept {
 
     /// Refuses a part whose dates reach into those of the earlier ones.
     pub fn check_dates(&self, new: &Self) -> Result<()> {
-        for (name, [first, last]) in &new.dates {
+        let is_apart = |(name, [first, last]): (&String, &[Instant; 2])| {
+            self.dates.get(name).is_none_or(|[from, to]| last < from || first > to)
+        };
+        for name in new.dates.keys() {
+            let ways = new.dates.iter();
             ensure!(
-                self.dates.get(name).is_none_or(|[from, to]| last < from || first > to),
+                ways.filter(|it| it.0.split('?').next() == name.split('?').next()).any(is_apart),
                 Invalid,
                 "it already has cells of these dates, so nothing was added; to replace them, give \
                  their indices as a region. If these are other steps, give --key none \
@@ -111,6 +120,16 @@ fn ends(time: &Coord) -> Option<[Instant; 2]> {
     let second = 1_000_000_000 / tick;
     let ends = [counts.iter().min()?, counts.iter().max()?];
     Some(ends.map(|count| (count.div_euclid(second), count.rem_euclid(second) * tick)))
+}
+
+/// The same for each way to read its dates, if there are several.
+fn unsure_ends(time: &Coord) -> impl Iterator<Item = (usize, [Instant; 2])> {
+    let dates = UnsureDate::all(time).unwrap_or_default();
+    let ranks = Vec::from_iter(dates.into_iter().map(UnsureDate::ranks));
+    (0..).map_while(move |way| {
+        let ranks = ranks.iter().filter_map(|it| it.get(way).copied());
+        Some((way, [ranks.clone().min()?, ranks.max()?]))
+    })
 }
 
 /// A level of 0.1 is the same level in a float32 file and in a float64 one.
