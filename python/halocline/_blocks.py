@@ -79,12 +79,21 @@ class Key:
     labels: NDArray[Any] | None = None
 
 
-def _name(key: Any) -> str:
+def _name(key: Any, is_whole: bool = False) -> str:
     """What xarray would call a key: its coordinate, its part of a date, or its variable."""
     if not isinstance(key, Builder):
         return str(key.name or "group")
     coords = [it.arguments["name"] for it in key._step.chain() if it.op == "coordinate"]
-    return str(coords[-1] if coords else key._step.source().arguments["source"]).rpartition(".")[2]
+    name = str(coords[-1] if coords else key._step.source().arguments["source"])
+    return name if is_whole else name.rpartition(".")[2]
+
+
+def _apart(key: Key, keys: Sequence[Key]) -> Key:
+    """Keeps its dataset's name, if another key is the same variable of another."""
+    if sum(it.rule["dim"] == key.rule["dim"] for it in keys) == 1:
+        return key
+    start = _name(key.of, is_whole=True).removesuffix(_name(key.of))
+    return Key(key.of, key.rule | {"dim": start + key.rule["dim"]}, key.labels)
 
 
 def by_labels(plan: Plan, group: Any) -> Key:
@@ -133,7 +142,9 @@ def grouped(plan: Plan, keys: Sequence[Key]) -> Parts:
     return Parts(plan, reduce)
 
 
-def binned(plan: Plan, keys: Sequence[Key]) -> Parts:
+def binned(plan: Plan, given: Sequence[Key]) -> Parts:
+    keys = [_apart(key, given) for key in given]
+
     def reduce(dim: Dims, **fold: object) -> Plan:
         own = dict.fromkeys(str(it) for key in keys for it in key.of.dims)
         # A key such as `x.lat > 0` has the name of a dimension that is about to go.

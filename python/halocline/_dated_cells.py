@@ -16,6 +16,7 @@ from xarray.coding.common import lazy_elemwise_func
 from ._dates import NANOSECONDS, as_numbers
 from ._session import Json
 from ._types import Variable
+from .errors import Invalid
 
 if TYPE_CHECKING:
     from .plan import Plan
@@ -56,21 +57,33 @@ def decoded(plan: Plan, name: str, cells: Variable) -> Variable:
             return CFTimedeltaCoder().decode(cells, name)
     if clock := read_clock(plan, cells.attrs):
         with suppress(ValueError, OverflowError):
-            dtype = _dates(clock, cells[(0,) * cells.ndim].values).dtype
-            data = lazy_elemwise_func(cells._data, partial(_dates, clock), dtype)
+            known = cells if cells._in_memory else cells[(0,) * cells.ndim]
+            dtype = _dates(clock, None, known.values).dtype
+            # Each block must have that type, whatever its own dates are.
+            data = lazy_elemwise_func(cells._data, partial(_dates, clock, dtype), dtype)
             attrs = {name: it for name, it in cells.attrs.items() if name not in CLOCK}
             return xr.Variable(cells.dims, data, attrs, cells.encoding | clock.attrs)
     return cells
 
 
-def _dates(clock: Clock, cells: NDArray[Any]) -> NDArray[Any]:
-    """A missing cell is NaT, or None among cftime's dates, where xarray would give the origin."""
+def _dates(clock: Clock, dtype: np.dtype[Any] | None, cells: NDArray[Any]) -> NDArray[Any]:
+    """A missing cell is NaT, or NaN among cftime's dates, where xarray would give the origin."""
     numbers = np.ravel(cells) * np.int64(clock.factor)
     is_missing = np.isnan(numbers)
+    if dtype is not None and is_missing.all():
+        return np.full(np.shape(cells), _missing(dtype), dtype)
     numbers[is_missing] = next(iter(numbers[~is_missing]), 0)
-    dates = np.array(CFDatetimeCoder().decode(xr.Variable("cell", numbers, clock.attrs)).values)
-    dates[is_missing] = None
+    coder = CFDatetimeCoder(use_cftime=dtype == np.dtype(object) or None)
+    dates = np.array(coder.decode(xr.Variable("cell", numbers, clock.attrs)).values)
+    if dtype is not None and dates.dtype.kind != dtype.kind:
+        raise Invalid("only some of the dates fit datetime64; use compute(), or select fewer")
+    dates[is_missing] = _missing(dates.dtype)
     return dates.reshape(np.shape(cells))
+
+
+def _missing(dtype: np.dtype[Any]) -> float | None:
+    """Under Dask, xarray does not take None for missing."""
+    return np.nan if dtype.kind == "O" else None
 
 
 def encoded(array: xr.DataArray, owner: xr.DataArray | None, stored: Plan | None) -> xr.DataArray:

@@ -80,8 +80,13 @@ class Elementwise(Builder, Operators):
         """Rounds to some decimal places, and halves to the even neighbour, as NumPy does."""
         plan, scale = self._itself, 10.0 ** abs(decimals)
         if decimals < 0:
-            return (apply("rint", plan / scale) * scale).astype(plan.dtype)
-        return apply("rint", plan * scale) / scale if plan.dtype.kind == "f" else plan
+            rounded = (apply("rint", plan / scale) * scale).astype(plan.dtype)
+        elif plan.dtype.kind == "f":
+            rounded = apply("rint", plan * scale) / scale
+        else:
+            return plan
+        # Scaling drops the units of times, and this gives them back.
+        return plan._then("where", cond=False, other=rounded._step)
 
     def __floordiv__(self, other: Operand) -> Plan:
         return apply("floor_divide", self._itself, other)

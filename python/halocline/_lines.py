@@ -83,7 +83,11 @@ def polyval(coord: Plan | xr.DataArray, coeffs: Plan, degree_dim: str = "degree"
     labels = coord if isinstance(coord, Builder) else coeffs._plan(values(coord))
     if "fit_units" in coeffs.attrs:
         digits = {name[4:]: it for name, it in coeffs.attrs.items() if name in FITTED_DIGITS}
-        labels = labels if "units" in coord.attrs else labels.assign_attrs(digits)
+        if (units := coord.attrs.get("units", digits["units"])) != digits["units"]:
+            raise Invalid(
+                f"the fit is along dates as {digits['units']!r}, not {units!r}; give the labels so"
+            )
+        labels = labels.assign_attrs(digits)
         coeffs = coeffs.drop_attrs()
     x, powers = labels._then("positions"), coeffs[degree_dim].values.tolist()
     result = coeffs.sel({degree_dim: max(powers)}, drop=True)

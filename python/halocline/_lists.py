@@ -52,7 +52,7 @@ def by_dimension(indexers: Mapping[str, Any]) -> dict[str, dict[str, xr.DataArra
         given = indexer.compute() if isinstance(indexer, Builder) else indexer
         if not isinstance(given, xr.DataArray):
             dims, attrs = getattr(given, "dims", dim), getattr(given, "attrs", None)
-            given = xr.DataArray(np.asanyarray(given), dims=dims, attrs=attrs)
+            given = xr.DataArray(unwrapped(given), dims=dims, attrs=attrs)
         found.setdefault(str(given.dims[0]), {})[dim] = given
     for to, lists in found.items():
         labels = [it[to].variable for it in lists.values() if to in it.coords]
@@ -102,3 +102,8 @@ def dropped(plan: Plan, cond: object) -> Plan:
         is_run = len(kept) > 0 and kept[-1] - kept[0] < len(kept)
         plan = fitted(plan, mask, dim).isel({dim: slice(kept[0], kept[-1] + 1) if is_run else kept})
     return plan
+
+
+def unwrapped(values: Any) -> Any:
+    """An array with a mask only if that hides something, since xarray makes such arrays floats."""
+    return values if np.ma.is_masked(cells := np.asanyarray(values)) else np.asarray(cells)

@@ -149,4 +149,6 @@ def concat(objs: Iterable[Operand], dim: Any) -> Plan:
 
 def _index(dim: str, labels: Any) -> tuple[str, Any, Mapping[str, Any]]:
     """Labels as the coordinate of a dimension, with any attributes that they have."""
-    return dim, np.asanyarray(labels), getattr(labels, "attrs", {})
+    from ._lists import unwrapped  # noqa: PLC0415 - xarray is slow to import.
+
+    return dim, unwrapped(labels), getattr(labels, "attrs", {})

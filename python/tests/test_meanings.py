@@ -290,3 +290,61 @@ def test_further_coordinates_in_digits_are_kept(client: halocline.Client) -> Non
     x = line(client, [0, 2]).assign_coords(day=day, hour=hour)
     for plan in x.coarsen(z=2).mean(), x.interp(z=[1]):
         assert (plan.day.item(), plan.hour.item()) == (20000201, 2000013106)
+
+
+def last(client: halocline.Client, labels: Any) -> halocline.Plan:
+    return client.put(fresh(), xr.DataArray([0.0, 1], {"z": labels})).idxmax("z")
+
+
+def test_a_date_plus_a_duration_is_a_date(client: halocline.Client) -> None:
+    date = last(client, pd.date_range("2020", periods=2))
+    lead = last(client, pd.to_timedelta([1, 3], "D"))
+    for valid in date + lead, lead + date:
+        assert xr.decode_cf(valid.compute().to_dataset(name="v")).v == np.datetime64("2020-01-05")
+
+
+def test_any_multiple_of_hours_is_in_hours(client: halocline.Client) -> None:
+    date = last(client, pd.date_range("2020", periods=2))
+    lead = last(client, pd.to_timedelta([6, 36], "h"))
+    for part in lead * np.float64(0.5), np.float64(0.5) * lead, lead // 2, lead % 24:
+        with pytest.raises(halocline.Invalid, match="count time differently"):
+            (date + part).compute()
+
+
+def test_rounded_spans_and_spreads_keep_their_unit(client: halocline.Client) -> None:
+    dates = last(client, pd.date_range("2020", periods=2)).expand_dims(x=2)
+    for span in (dates - dates).round(), dates.std(), dates.rolling(x=2).std():
+        assert span.attrs.get("span_units") == "days"
+
+
+def test_a_fit_along_digits_refuses_other_dates(client: halocline.Client) -> None:
+    time = "time", [20200101, 20200102], {"units": "YYYYMMDD"}
+    fit = client.put(fresh(), xr.DataArray([1.0, 2], {"time": time}, "time")).polyfit("time", 1)
+    days = xr.DataArray(pd.date_range("2020", periods=2), dims="time")
+    with pytest.raises(halocline.Invalid, match="YYYYMMDD"):
+        halocline.polyval(days, fit.polyfit_coefficients)
+
+
+@pytest.mark.filterwarnings("ignore::xarray.SerializationWarning")
+@pytest.mark.parametrize("land", [[0, 1], [2, 3]])
+def test_every_block_of_dates_has_one_type(client: halocline.Client, land: list[int]) -> None:
+    (cells := np.ones((2, 4)))[:, land] = np.nan
+    time = "time", [17522904.0, 17522928], {"units": "hours since 1-1-1"}
+    sst = client.put(fresh(), xr.DataArray(cells, {"time": time}, ["time", "x"]))
+    peak = halocline.Dataset({"when": sst.idxmax("time")}).store(fresh())
+    for when in peak.to_xarray(chunks={"x": 2}).when, peak.compute().when:
+        assert np.flatnonzero(when.isnull()).tolist() == land
+        assert {str(it)[:10] for it in np.delete(when.values, land)} == {"2000-01-01"}
+
+
+def test_masked_arrays_with_nothing_masked_stay_integers(client: halocline.Client) -> None:
+    array = client.put(fresh(), xr.DataArray([1.0, 2, 3], dims="x"))
+    assert array.isel(x=np.ma.masked_array([2, 0])).values.tolist() == [3, 1]
+
+
+def test_one_variable_of_two_datasets_has_a_histogram(client: halocline.Client) -> None:
+    names = [fresh(), fresh()]
+    model, obs = (client.put(it, xr.Dataset({"t": ("x", [0.2, 0.7, 0.8])}))["t"] for it in names)
+    counts = halocline.histogram(model, obs, bins=[[0, 0.5, 1]] * 2).compute()
+    assert counts.dims == tuple(f"{it}.t_bin" for it in names)
+    assert counts.values.tolist() == [[1, 0], [0, 2]]

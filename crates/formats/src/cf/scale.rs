@@ -70,6 +70,12 @@ impl Scale {
         self.span.is_some()
     }
 
+    /// Makes these the attributes of numbers on this scale.
+    pub fn mark(&self, attrs: &mut Attrs) {
+        Self::forget_time(attrs);
+        attrs.extend(self.ticks.attrs.clone());
+    }
+
     /// Makes these the attributes of differences between dates on this scale.
     pub fn mark_spans(&self, attrs: &mut Attrs) {
         Self::forget_time(attrs);

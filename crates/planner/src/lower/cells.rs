@@ -1,9 +1,12 @@
 //! Steps in which each cell depends on the same cell of each operand.
 
-use std::{cmp::Ordering, sync::Arc};
+use std::{
+    cmp::{self, Ordering},
+    sync::Arc,
+};
 
 use halocline_core::{Binary, DType, Function, Operand, Result, ensure};
-use halocline_formats::Sense;
+use halocline_formats::{Scale, Sense};
 
 use super::{
     Lowering,
@@ -50,14 +53,25 @@ impl Lowering<'_> {
                 own_labels.scale().mark_spans(Arc::make_mut(&mut value.labels.attrs));
             } else if left + sign * right != 1 {
                 value.labels.keep_only(Sense::Duration);
+            } else if argument.array().is_some() {
+                let dates = cmp::max_by_key(own_labels.scale(), theirs.scale(), Scale::sense);
+                dates.mark(Arc::make_mut(&mut value.labels.attrs));
             }
         }
         if matches!(op.function, Function::Multiply | Function::Divide) {
             // A multiple of a duration is one. Scaling nanoseconds is how they are converted.
-            let is_multiple =
-                argument.array().is_none() && !(with.reflected && op.function == Function::Divide);
-            if !is_multiple || value.labels.scale().step().is_none_or(|step| step == 1) {
-                value.labels.keep_only(Sense::Quantity);
+            let theirs = argument.array().map_or_else(Described::default, |it| it.labels.clone());
+            let [left, right] =
+                if with.reflected { [&theirs, &own_labels] } else { [&own_labels, &theirs] };
+            let multiple = |of: &Described, by: &Described| {
+                let is_plain = !by.attrs.contains_key("units") && !by.scale().is_span();
+                Some(of.scale())
+                    .filter(|it| is_plain && it.sense() == Sense::Duration && it.step() != Some(1))
+            };
+            let turned = || multiple(right, left).filter(|_| op.function == Function::Multiply);
+            value.labels.keep_only(Sense::Quantity);
+            if let Some(scale) = multiple(left, right).or_else(turned) {
+                scale.mark(Arc::make_mut(&mut value.labels.attrs));
             }
         }
         if compares(op.function) {

@@ -1,6 +1,7 @@
 //! `apply` and `isin`.
 
 use halocline_core::{Apply, DType, Function, Literal, Result, ensure, error};
+use halocline_formats::Sense;
 use halocline_kernels::{Named, Types};
 
 use super::{Lowering, broadcast::Term};
@@ -42,6 +43,16 @@ impl Lowering<'_> {
         }
         let exact = frame.map(named.function(), &arguments)?;
         let operator = frame.cast(exact, output)?;
+        // Only a duration over a number is one. Dividing is how spans and nanoseconds are converted.
+        let is_part = position == 0
+            && others
+                .iter()
+                .filter_map(|it| it.array())
+                .all(|it| !it.labels.attrs.contains_key("units"))
+            && value.labels.scale().step().is_some_and(|step| step != 1);
+        if name == "floor_divide" && !is_part {
+            value.labels.keep_only(Sense::Quantity);
+        }
         // TEOS-10 gives another quantity, which the salinity's name and units do not describe.
         if matches!(named.types, Types::Wide) {
             value.labels.attrs = Default::default();

@@ -1,7 +1,11 @@
 //! Which steps give times, if their cells are times. Any other result loses their units.
 
+use std::sync::Arc;
+
 use halocline_core::{DType, Fold, Step};
 use halocline_formats::Sense;
+
+use crate::labels::Described;
 
 /// The last kind of number that a step's result still is. It lists every step, so that a new one has
 /// to say.
@@ -71,6 +75,7 @@ pub fn kept_by(step: &Step) -> Sense {
         Stencil(_) => Sense::Duration,
         Apply(it) if ["floor", "trunc"].contains(&&*it.function) => Sense::Digits,
         Apply(it) if ["ceil", "rint"].contains(&&*it.function) => Sense::Date,
+        Apply(it) if ["remainder", "floor_divide"].contains(&&*it.function) => Sense::Duration,
         Astype { dtype } if *dtype != DType::Bool => Sense::Digits,
         Apply(_)
         | Astype { .. }
@@ -102,6 +107,16 @@ pub fn kept_by(step: &Step) -> Sense {
         | Argmin { .. }
         | Polyfit(_)
         | Cumprod { .. } => Sense::Quantity,
+    }
+}
+
+impl Described {
+    /// A standard deviation of dates is a span.
+    pub(super) fn mark_spread(&mut self) {
+        let scale = self.scale();
+        if scale.sense() == Sense::Date {
+            scale.mark_spans(Arc::make_mut(&mut self.attrs));
+        }
     }
 }
 

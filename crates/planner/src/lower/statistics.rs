@@ -37,7 +37,10 @@ impl Lowering<'_> {
         root: bool,
     ) -> Result<Value> {
         let weights = weights.as_ref().map(|it| self.argument(it)).transpose()?;
-        let (value, weights) = self.broadcast_all(input, &Vec::from_iter(&weights))?;
+        let (mut value, weights) = self.broadcast_all(input, &Vec::from_iter(&weights))?;
+        if root {
+            value.labels.mark_spread();
+        }
         let cells = value.operator;
         self.reduce_with(value, dims, by.as_deref(), |frame, axes| {
             let (mut inputs, mut common) = (vec![cells], frame.dtype(cells));

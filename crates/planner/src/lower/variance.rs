@@ -15,10 +15,13 @@ impl Lowering<'_> {
     /// With `root`, the standard deviation.
     pub(super) fn rolling_variance(
         &mut self,
-        value: Value,
+        mut value: Value,
         given: &RollingVariance,
         root: bool,
     ) -> Result<Value> {
+        if root {
+            value.labels.mark_spread();
+        }
         let RollingVariance { ref windows, min_periods, ddof } = *given;
         ensure!(!windows.is_empty(), Invalid, "windows needs a dimension and a width");
         ensure!(ddof.is_finite(), Invalid, "ddof must be finite");
