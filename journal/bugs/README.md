@@ -52,7 +52,7 @@ The rows' parts are deletion and rollback (1), votes and commits (2), placement 
 | 6.4 | Fixed | [missing-time-became-a-number](missing-time-became-a-number.md) |  |
 | 6.5 | Fixed | [spans-were-shown-as-dates](spans-were-shown-as-dates.md) |  |
 | 6.6, 6.8 | Fixed | [assign-coords-added-a-dimension](assign-coords-added-a-dimension.md), [python-calls-did-something-else](python-calls-did-something-else.md) |  |
-| 6.7 | Fixed | [regridder-applied-another-grids-weights](regridder-applied-another-grids-weights.md), [bins-rounded-large-integers](bins-rounded-large-integers.md) | A shift of a cell or two cannot be seen |
+| 6.7 | Fixed | [regridder-applied-another-grids-weights](regridder-applied-another-grids-weights.md), [bins-rounded-large-integers](bins-rounded-large-integers.md) |  |
 | 6.9, 6.10 | Partly fixed | [same-times-in-another-form-were-refused](same-times-in-another-form-were-refused.md) | Bounds from another origin, and steps on `latest`, are open |
 | 7.1 | Fixed | [files-joined-in-the-order-of-answers](files-joined-in-the-order-of-answers.md) |  |
 | 7.2 | Fixed | [unchanging-etags-gave-old-cells](unchanging-etags-gave-old-cells.md), [errors-were-taken-for-absence](errors-were-taken-for-absence.md) |  |
@@ -77,11 +77,11 @@ The rows' parts are deletion and rollback (1), votes and commits (2), placement 
 | The tester of the core | Six are fixed | [damage-met-and-not-reported](damage-met-and-not-reported.md), [returning-node-trusted-unread](returning-node-trusted-unread.md), [damage-in-different-copies](damage-in-different-copies.md), [losses-excused-votes](losses-excused-votes.md), [resubmit-replaced-a-later-archive](resubmit-replaced-a-later-archive.md), [one-node-called-a-job-invalid](one-node-called-a-job-invalid.md) | Dropped large packets and a spoiled attempt's bricks were not tried |
 | The tester of clients | All nine are fixed | [append-denied-its-own-commit](append-denied-its-own-commit.md), [restarting-append-was-called-failed](restarting-append-was-called-failed.md), [lost-output-was-a-success](lost-output-was-a-success.md), [upload-hid-its-fill](upload-hid-its-fill.md), [job-in-place-dropped-the-key](job-in-place-dropped-the-key.md), [flags-in-other-forms-were-not-compared](flags-in-other-forms-were-not-compared.md), [unnamed-result-was-exported-hidden](unnamed-result-was-exported-hidden.md), [unreadable-labels-became-alike](unreadable-labels-became-alike.md) |  |
 | The tester of upkeep | Eight are fixed | [outage-ended-the-retention](outage-ended-the-retention.md), [restore-took-a-datasets-record-alone](restore-took-a-datasets-record-alone.md), [overwrite-unshared-older-versions](overwrite-unshared-older-versions.md), [restore-of-a-backup-reused-numbers](restore-of-a-backup-reused-numbers.md), [delete-took-a-version-for-purge](delete-took-a-version-for-purge.md), [restore-stored-an-undo-twice](restore-stored-an-undo-twice.md), [up-skipped-two-checks](up-skipped-two-checks.md) | The charge after two undos was not tried |
-| The tester of the fixes for files and labels | Thirteen are fixed | [regressions-of-the-fixes-for-labels](regressions-of-the-fixes-for-labels.md) | Units in Latin-1 are open. So is a regression: an object that is listed with another time is refused |
+| The tester of the fixes for files and labels | All fifteen are fixed | [regressions-of-the-fixes-for-labels](regressions-of-the-fixes-for-labels.md) |  |
 | The tester of the fixes for the core | One is fixed | [restore-of-a-backup-reused-numbers](restore-of-a-backup-reused-numbers.md) | A regression is open: a rerun beside a dead node is charged for its substitutes. Counting only the planned replicas' bricks has not been tried |
 | The tester of the fixes for datasets | Five regressions are open | | An undo drops steps that were appended by variable, and an older record cannot be restored. Noting the variables' versions when a record is superseded should end both. Two spellings of a unit, and an append after a fixed variable's removal, are refused. A failed `store` loses its finished drafts |
-
-No tester has tried the fixes for repair and recovery.
+| The second tester of clients | Seven of nine are fixed | [times-lost-their-units-in-arithmetic](times-lost-their-units-in-arithmetic.md) | A dropped key, and catching up. The fixes cause two refusals, of `polyval` and of lazy dates |
+| The second testers of the core and of upkeep | All eight are open | | Some have [drafts](../drafts/README.md) |
 
 ## What the fixes cost
 
