@@ -177,7 +177,7 @@ def test_a_late_map_does_not_undo_a_drag(
 def test_a_page_says_that_its_first_answer_is_late(page: Page, cluster: Cluster) -> None:
     page.route("**/v1/arrays/late", lambda _: None)
     visit(page, cluster, "array?name=late")
-    expect(page.get_by_role("alert")).to_have_text("This node is slow to answer.")
+    expect(page.get_by_role("alert")).to_have_text("The cluster is slow to answer.")
 
 
 def test_names_and_attributes_stay_text(
@@ -419,3 +419,93 @@ def test_a_dead_node_and_an_open_upload_are_called_so(page: Page, cluster: Clust
     expect(card(page, "Running")).to_contain_text("waiting for its cells")
     api.ok("POST", f"/v1/jobs/{job['id']}/cancel")
     page.unroute_all(behavior="ignoreErrors")
+
+
+def test_a_dataset_shows_its_variables_and_no_cells(
+    page: Page, cluster: Cluster, client: halocline.Client
+) -> None:
+    client.put(name := fresh(), xr.Dataset({"sst": sea(2), "salt": sea(2)}))
+    client.put(f"{name}.sst", sea(3), overwrite=True)
+    visit(page, cluster, f"arrays?find={name}")
+    expect(page.locator("tbody tr", has_text="2 variables")).to_contain_text("dataset")
+    page.get_by_role("link", name=name, exact=True).click()
+    expect(card(page, "Variables").get_by_role("link")).to_have_text(["sst@2", "salt@1"])
+    expect(page.locator("main")).not_to_contain_text("uint8")
+    page.get_by_role("link", name="salt@1").click()
+    expect(card(page, "Map")).to_contain_text("degC")
+
+
+def test_health_is_unknown_five_seconds_after_the_last_answer(page: Page, cluster: Cluster) -> None:
+    page.clock.install(time=0)
+    page.clock.pause_at(1)
+    visit(page, cluster)
+    expect(card(page, "Cluster")).to_contain_text("nodes up")
+    page.route("**/v1/status", lambda _: None)
+    page.clock.run_for(5100)
+    expect(card(page, "Cluster")).to_contain_text("Unknown")
+
+
+def test_a_shared_link_leads_back_to_its_page(
+    page: Page, cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    page.goto(f"{cluster.file['nodes'][-1]['url']}/#/nodes")
+    words = page.locator("code", has_text="--cluster").inner_text().split()[1:]
+    monkeypatch.setenv("HALOCLINE_TOKEN", cluster.file["token"])
+    page.goto(cluster.run(*words).stdout.strip())
+    expect(page.get_by_label("Address, id or state")).to_be_visible()
+
+
+def test_a_reload_keeps_every_choice(
+    page: Page, cluster: Cluster, client: halocline.Client
+) -> None:
+    name = client.put(fresh(), sea(3)).name
+    visit(page, cluster, "nodes")
+    for place, label, choice in [
+        ("nodes", "Address, id or state", "serving"),
+        ("arrays", "Order", "largest"),
+        (f"array?name={name}&x=none&min=9&max=1", "Min", "0"),
+        (f"array?name={name}", "Along", "lat"),
+    ]:
+        page.goto(f"{page.url.partition('#')[0]}#/{place}")
+        control = page.get_by_label(label, exact=True)
+        if label in ("Order", "Along"):
+            control.select_option(choice)
+        else:
+            control.fill(choice)
+            control.press("Enter")
+        expect(page).to_have_url(re.compile(f"={choice}(&|$)"))
+        page.reload()
+        expect(control).to_have_value(choice)
+
+
+def test_jobs_are_found_by_part_of_a_name(
+    page: Page, cluster: Cluster, client: halocline.Client
+) -> None:
+    with halocline.connect(cluster.file["url"], client.create_token(user := fresh())) as theirs:
+        name = theirs.put(fresh(), sea(2)).name
+    visit(page, cluster, "jobs")
+    page.get_by_label("User").press_sequentially(user[2:])
+    page.keyboard.press("Tab")
+    page.keyboard.type(name[1:-1].upper())
+    page.keyboard.press("Enter")
+    expect(page.locator("tbody tr")).to_have_count(1)
+    page.reload()
+    expect(page.get_by_label("Output")).to_have_value(name[1:-1].upper())
+    expect(page.locator("tbody tr")).to_contain_text([name])
+
+
+def test_an_ended_job_says_nothing_untrue(
+    page: Page, cluster: Cluster, client: halocline.Client
+) -> None:
+    with long_job(client) as job:
+        pass
+    visit(page, cluster, f"job?id={job.id}")
+    expect(card(page, "Bricks")).to_contain_text("unfinished")
+    with halocline.connect(cluster.file["url"], client.create_token(user := fresh())) as theirs:
+        (theirs.put(name := fresh(), sea(2)).cumsum("time")).compute()
+    page.goto(f"{page.url.partition('#')[0]}#/jobs?user={user}")
+    expect(page.locator("tbody tr")).to_contain_text(["unnamed", name])
+    expect(page.locator("tbody tr").first.get_by_role("link")).to_have_count(1)
+    page.locator("tbody tr").last.get_by_role("link").first.click()
+    expect(card(page, "Record")).to_contain_text("Submitted")
+    expect(card(page, "Record")).not_to_contain_text(re.compile(r"Written0 B"))

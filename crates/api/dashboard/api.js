@@ -3,7 +3,7 @@
 import { div, fill, search } from "./dom.js";
 
 const TOKEN = "halocline-token";
-/** What is shown counts as out of date once a refresh has taken this many milliseconds. */
+/** What is shown counts as out of date this many milliseconds after it came, or after a long pause. */
 const LATE = 5000;
 /** A node that has not answered in this many milliseconds is asked again. */
 const PATIENCE = 120_000;
@@ -135,10 +135,16 @@ export function keep(signal, work, outdate = () => {}) {
       return document.addEventListener("visibilitychange", turn, { once: true });
     }
     const start = performance.now();
-    const late = setTimeout(() => {
-      fill(notice, "This node is slow to answer", pause > 0 && ", so this may be out of date", ".");
+    const complain = () => {
+      fill(
+        notice,
+        "The cluster is slow to answer",
+        pause > 0 && ", so this may be out of date",
+        ".",
+      );
       outdate();
-    }, LATE);
+    };
+    const late = setTimeout(complain, pause <= LATE / 2 ? LATE - pause : LATE);
     try {
       pause = (await work()) ?? 0;
       fill(notice);

@@ -1,9 +1,9 @@
-// One version of an array.
+// One version of an array, or of a dataset.
 
-import { arrayPath, keep, keepDigits, request } from "./api.js";
+import { arrayPath, get, keep, keepDigits, request } from "./api.js";
 import { div, el, fill, link, span } from "./dom.js";
-import { byDim, size, summary, time } from "./format.js";
-import { card, facts, note } from "./parts.js";
+import { byDim, isRecord, size, summary, time } from "./format.js";
+import { card, facts, note, table } from "./parts.js";
 import { viewer } from "./viewer.js";
 
 /** An attribute may hold megabytes. */
@@ -26,24 +26,51 @@ export function arrayPage({ params, signal }) {
     );
     const sides = div(
       "stack",
-      card("Array", "", describe(array)),
+      isRecord(array)
+        ? card("Dataset", "", facts(past(array)))
+        : card("Array", "", describe(array)),
       card("Attributes", "", attributes(JSON.parse(text, keepDigits))),
     );
-    fill(body, div("columns", div("stack", viewer(array, { params, signal })), sides));
+    const show = isRecord(array) ? variables : viewer;
+    fill(body, div("columns", div("stack", await show(array, { params, signal })), sides));
   });
   return [title, notice, body];
 }
 
+/** @param {ArrayInfo} record @param {Visit} visit */
+async function variables({ name }, { params, signal }) {
+  const path = `datasets/${encodeURIComponent(name)}`;
+  /** @type {{record: number, variables: (number | null)[]}} */
+  const versions = await get(path, { version: params.get("version") }, signal);
+  /** @type {{coords: {dims: string[], text: string[]}[]}} */
+  const { coords } = await get(`${arrayPath(name)}/labels`, { version: versions.record }, signal);
+  const names = coords.find(({ dims }) => dims.length > 0)?.text ?? [];
+  const rows = versions.variables.map((version, place) => [
+    version === null
+      ? `${names[place]} has been removed`
+      : link("array", { name: `${name}.${names[place]}`, version }, `${names[place]}@${version}`),
+  ]);
+  return card("Variables", "", table(["Variable"], rows));
+}
+
 /** @param {ArrayInfo} array */
 function describe(array) {
-  const { name, version, dims, made_by: origin } = array;
-  const made = summary(origin);
+  const { dims } = array;
   return facts([
     ["Shape", byDim(dims, array.shape)],
     ["Chunks", dims.length > 0 && byDim(dims, array.chunks)],
     ["Type", array.dtype],
     ["Size", `${size(array.bytes)}; a stored copy is ${size(array.stored_bytes)}`],
     ["Protection", `${array.protection}; ${size(array.disk_bytes ?? 0)} on all disks`],
+    ...past(array),
+  ]);
+}
+
+/** @param {ArrayInfo} array @returns {[string, Child][]} */
+function past(array) {
+  const { name, version, made_by: origin } = array;
+  const made = summary(origin);
+  return [
     ["Committed", `${time(array.created_ms)} by ${array.user}`],
     [
       "Made by",
@@ -56,7 +83,7 @@ function describe(array) {
       "Before",
       version > 1 && link("array", { name, version: version - 1 }, `version ${version - 1}`),
     ],
-  ]);
+  ];
 }
 
 /** @param {ArrayInfo} array */

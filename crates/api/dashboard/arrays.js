@@ -2,7 +2,7 @@
 
 import { get, keep } from "./api.js";
 import { div, link, refresh, remember, span } from "./dom.js";
-import { byDim, counted, number, size, time } from "./format.js";
+import { byDim, counted, isRecord, number, size, time } from "./format.js";
 import { button, card, clipped, finder, menu, note, table } from "./parts.js";
 
 const MOST_ROWS = 100;
@@ -16,13 +16,14 @@ const ORDERS = {
 
 /** @param {ArrayInfo} array */
 function row(array) {
+  const { dtype, dims, shape, bytes, stored_bytes } = array;
+  const cells = isRecord(array)
+    ? ["dataset", span("faint", counted(shape[0], "variable")), "", ""]
+    : [dtype, span("faint", clipped(byDim(dims, shape))), size(bytes), size(stored_bytes)];
   return [
     link("array", { name: array.name }, clipped(array.name)),
     array.version,
-    array.dtype,
-    span("faint", clipped(byDim(array.dims, array.shape))),
-    size(array.bytes),
-    size(array.stored_bytes),
+    ...cells,
     clipped(array.user),
     time(array.created_ms),
   ];
@@ -34,7 +35,8 @@ export function arraysPage({ params, signal }) {
   let arrays = [];
   const owner = params.get("owner");
   const [list, gone] = [div(""), div("")];
-  let [order, isWhole, most] = ["newest", false, MOST_ROWS];
+  let order = Object.keys(ORDERS).find((it) => it === params.get("order")) ?? "newest";
+  let [isWhole, most] = [false, MOST_ROWS];
   const draw = () => {
     const wanted = find.value.trim().toLowerCase();
     const found = arrays.filter(({ name, user }) =>
@@ -70,6 +72,7 @@ export function arraysPage({ params, signal }) {
   });
   const sort = menu("Order", Object.keys(ORDERS), order, (choice) => {
     order = choice;
+    remember({ order });
     draw();
   });
   const notice = keep(signal, async () => {

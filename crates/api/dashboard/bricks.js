@@ -59,9 +59,11 @@ export function brickMap({ id, request }, signal, height) {
     const share = `${Math.floor(100 * done)}%${isStaged && isRunning ? " of this stage" : ""}`;
     refresh(head, span("faint", text), meter(done), span("number", share));
     const present = Object.entries(PHASES).filter(([letter]) => count(letter) > 0);
+    const word = (/** @type {string} */ name) =>
+      name === "queued" && !isRunning ? "unfinished" : name;
     refresh(
       foot,
-      legend(present.map(([letter, name]) => [name, `${number(count(letter))} ${name}`])),
+      legend(present.map(([letter, name]) => [name, `${number(count(letter))} ${word(name)}`])),
     );
     redraw = () => draw(canvas, bricks, head.clientWidth, height);
     redraw();

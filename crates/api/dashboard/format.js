@@ -47,6 +47,11 @@ export function byDim(dims, lengths) {
   return dims.map((dim, axis) => `${dim}\u00a0${number(lengths[axis])}`).join(" × ") || "one value";
 }
 
+/** Whether an array is a dataset's record, whose cells mean nothing. @param {ArrayInfo} array */
+export function isRecord({ dims }) {
+  return dims.length === 1 && dims[0] === "halocline:variables";
+}
+
 /** How an array is made, in a few words. @param {Origin} origin */
 export function summary(origin) {
   switch (origin.kind) {

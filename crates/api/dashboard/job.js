@@ -48,7 +48,7 @@ export function jobPage({ params, signal }) {
 /** @param {Job} job */
 function describe(job) {
   const { request, stats } = job;
-  const bytes = (/** @type {string} */ name) => name in stats && size(stats[name]);
+  const bytes = (/** @type {string} */ name) => stats[name] > 0 && size(stats[name]);
   const opened =
     request.kind === "derive" ? [request, ...request.steps.filter(({ op }) => op === "open")] : [];
   const sources = new Map(opened.map((it) => [`${it.source}@${it.version}`, it]));

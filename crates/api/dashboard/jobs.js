@@ -1,7 +1,7 @@
-// The list of jobs. The cluster filters it, and gives one page at a time.
+// The list of jobs. The cluster gives it a page at a time.
 
 import { get, keep, now } from "./api.js";
-import { div, link, refresh, search, span } from "./dom.js";
+import { div, fill, link, refresh, remember, span } from "./dom.js";
 import { duration, summary, time } from "./format.js";
 import { badge, card, clipped, finder, menu, note, table } from "./parts.js";
 
@@ -16,6 +16,7 @@ export function took(job) {
 
 /** @param {Job} job */
 export function output({ output: name, result }) {
+  if (name.startsWith(".")) return span("faint", "unnamed");
   return result ? link("array", { name, version: result.version }, clipped(name)) : clipped(name);
 }
 
@@ -36,17 +37,19 @@ export function jobTable(jobs) {
 
 /**
  * The newest jobs that pass a filter: one more than a page, if there are so many.
- * @param {Query} filter The cluster applies all of it but `output`.
+ * @param {Query} filter A link's `user` and `output` are whole names. Typed ones are `parts` of names.
  * @param {AbortSignal} signal
  */
-async function found({ output: name, before, ...filter }, signal) {
-  const limit = name ? LONGEST_LIST : PAGE + 1;
+async function found({ state, user, output: name, parts, before }, signal) {
+  const limit = name || (user && parts) ? LONGEST_LIST : PAGE + 1;
+  const fits = (/** @type {string} */ text, /** @type {Query[string]} */ wanted) =>
+    !wanted || (parts ? text.toLowerCase().includes(`${wanted}`.toLowerCase()) : text === wanted);
   /** @type {Job[]} */
   const jobs = [];
   for (;;) {
     /** @type {Job[]} */
-    const page = await get("jobs", { ...filter, before, limit }, signal);
-    jobs.push(...page.filter((job) => !name || job.output === name));
+    const page = await get("jobs", { state, user: parts ? null : user, before, limit }, signal);
+    jobs.push(...page.filter((job) => fits(job.user, user) && fits(job.output, name)));
     if (jobs.length > PAGE || page.length < limit) return jobs;
     before = page[limit - 1].id;
   }
@@ -54,35 +57,42 @@ async function found({ output: name, before, ...filter }, signal) {
 
 /** @param {Visit} visit */
 export function jobsPage({ params, signal }) {
-  const filter = {
-    state: params.get("state"),
-    user: params.get("user"),
-    output: params.get("output"),
+  /** @type {Query} */
+  const filter = Object.fromEntries(
+    ["state", "user", "output", "parts", "before"].map((name) => [name, params.get(name)]),
+  );
+  const [list, notice] = [div(""), div("")];
+  let loading = new AbortController();
+  const load = () => {
+    loading.abort();
+    loading = new AbortController();
+    const own = AbortSignal.any([signal, loading.signal]);
+    const look = async () => {
+      const jobs = await found(filter, own);
+      const older =
+        jobs.length > PAGE && link("jobs", { ...filter, before: jobs[PAGE - 1].id }, "Older");
+      const newest = filter.before && link("jobs", { ...filter, before: null }, "Newest");
+      refresh(list, jobTable(jobs.slice(0, PAGE)), div("pager", newest, older));
+      return filter.output || filter.parts ? 30_000 : 3000;
+    };
+    fill(notice, keep(own, look));
   };
-  const before = params.get("before");
   const go = (/** @type {Query} */ change) => {
     // A field also reports a change as Back takes it away.
-    if (!signal.aborted) location.hash = `#/jobs${search({ ...filter, ...change })}`;
+    if (signal.aborted) return;
+    remember(Object.assign(filter, change, { before: null }));
+    load();
   };
   const states = ["any", "running", "committed", "failed", "cancelled"];
-  const state = menu("State", states, filter.state ?? "any", (it) =>
+  const state = menu("State", states, params.get("state") ?? "any", (it) =>
     go({ state: it === "any" ? null : it }),
   );
-  const user = finder("User", filter.user, null);
-  user.onchange = () => go({ user: user.value });
-  const name = finder("Output", filter.output, null);
-  name.onchange = () => go({ output: name.value });
-  const list = div("");
-  const notice = keep(signal, async () => {
-    const jobs = await found({ ...filter, before }, signal);
-    const older =
-      jobs.length > PAGE && link("jobs", { ...filter, before: jobs[PAGE - 1].id }, "Older");
-    refresh(
-      list,
-      jobTable(jobs.slice(0, PAGE)),
-      div("pager", before && link("jobs", filter, "Newest"), older),
-    );
-    return filter.output ? 30_000 : 3000;
-  });
+  const user = finder("User", params.get("user"), null);
+  const name = finder("Output", params.get("output"), null);
+  user.onchange = name.onchange = () => {
+    const typed = { user: user.value.trim(), output: name.value.trim() };
+    go({ ...typed, parts: typed.user || typed.output ? 1 : null });
+  };
+  load();
   return card("Jobs", [state, user, name], notice, list);
 }

@@ -1,7 +1,7 @@
 // The nodes, as a grid of squares and as a table.
 
 import { get, keep } from "./api.js";
-import { div, el, link, refresh, span } from "./dom.js";
+import { div, el, link, refresh, remember, span } from "./dom.js";
 import { counted, host, number, size } from "./format.js";
 import { badge, card, finder, fullness, legend, meter, note, table } from "./parts.js";
 
@@ -115,7 +115,10 @@ export function nodesPage({ params, signal }) {
         note(`The first ${MOST_ROWS} of ${counted(found.length, "node")}, the worst first.`),
     );
   };
-  const find = finder("Address, id or state", params.get("find"), draw);
+  const find = finder("Address, id or state", params.get("find"), () => {
+    remember({ find: find.value });
+    draw();
+  });
   const notice = watchStatus(signal, (status) => {
     nodes = status?.nodes ?? [];
     refresh(grid, nodeGrid(status?.nodes));

@@ -16,7 +16,7 @@ const MOST_MAPS = 3;
 export function overviewPage({ signal }) {
   const [tiles, grid, running, recent] = [div("tiles"), div(""), div("running"), div("")];
   const show = (/** @type {Status | null} */ status) => {
-    const unknown = tile("Cluster", "bad", "Unknown", "There is no fresh answer from this node");
+    const unknown = tile("Cluster", "bad", "Unknown", "No fresh answer has come");
     refresh(tiles, status ? [health, safety, repair, disks].map((it) => it(status)) : unknown);
     refresh(grid, nodeGrid(status?.nodes));
   };

@@ -46,6 +46,12 @@ function byLink() {
       el("code", {}, "halocline dashboard"),
       ", and open the link that it prints.",
     ),
+    location.hash.length > "#/".length &&
+      note(
+        "To come back to this page, put your token in HALOCLINE_TOKEN, run ",
+        el("code", {}, `halocline dashboard --cluster ${location.origin}`),
+        ", and open its link in this tab.",
+      ),
     note(
       "A token is accepted only ",
       el("a", { href }, "over https"),

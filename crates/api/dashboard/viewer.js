@@ -69,14 +69,20 @@ class Viewer {
       if (0 <= start && start < end && end <= shape[axis]) this.zoom.set(dim, [start, end]);
     });
     this.hasPicked = dims.length > 0 && this.point.size === dims.length;
-    for (const name of ["x", "y", "min", "max"]) this.choices[name] = params.get(name) ?? undefined;
+    const [x, y, along] = ["x", "y", "along"].map((it) =>
+      dims.find((dim) => dim === params.get(it)),
+    );
+    Object.assign(this.choices, { x, y: y === x ? undefined : y });
+    for (const name of ["min", "max"]) this.choices[name] = params.get(name) ?? undefined;
+    this.along = along ?? null;
   }
 
   note() {
     const [{ dims }, { x, y, min, max }] = [this.array, this.choices];
     const zoom =
       this.zoom.size > 0 ? dims.map((dim) => this.zoom.get(dim)?.join(":")).join() : null;
-    remember({ x, y, min, max, at: dims.map((dim) => this.point.get(dim)).join(), zoom });
+    const at = dims.map((dim) => this.point.get(dim)).join();
+    remember({ x, y, min, max, at, zoom, along: this.along });
   }
 
   /** @param {(dim: string) => number[] | undefined} range Where the box is not whole. */
@@ -125,7 +131,7 @@ class Viewer {
         zoom: (...spans) => this.zoomTo([x, y], spans),
       });
       fill(this.parts.map, element);
-      if (isTurned || !this.parts.tools.hasChildNodes()) this.drawTools();
+      if (isTurned) this.drawTools();
       this.drawPickers(fixed);
       if (!this.hasPicked) {
         this.hasPicked = true;
@@ -163,6 +169,7 @@ class Viewer {
       const where = sample.fixed.map(({ dim, label }) => `${dim} ${label}`).join(", ");
       const turn = (/** @type {string} */ dim) => {
         this.along = dim;
+        this.note();
         this.loadHistory();
       };
       fill(this.parts.where, span("faint", where), menu("Along", dims, along, turn));
@@ -202,6 +209,7 @@ class Viewer {
       });
       field.onchange = () => {
         choices[name] = field.value;
+        this.note();
         this.loadMap(false);
       };
       return labelled(name === "min" ? "Min" : "Max", field);
@@ -284,6 +292,7 @@ function nearest({ indices, length }, index) {
 export function viewer(array, { params, signal }) {
   const view = new Viewer(array, signal);
   view.restore(params);
+  view.drawTools();
   view.loadMap(true);
   const { tools, pickers, map, where, history: line } = view.parts;
   return [
