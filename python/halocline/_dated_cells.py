@@ -57,10 +57,11 @@ def decoded(plan: Plan, name: str, cells: Variable) -> Variable:
             return CFTimedeltaCoder().decode(cells, name)
     if clock := read_clock(plan, cells.attrs):
         with suppress(ValueError, OverflowError):
-            known = cells if cells._in_memory else cells[(0,) * cells.ndim]
-            dtype = _dates(clock, None, known.values).dtype
-            # Each block must have that type, whatever its own dates are.
-            data = lazy_elemwise_func(cells._data, partial(_dates, clock, dtype), dtype)
+            ends = [...] if cells._in_memory else [(0,) * cells.ndim, (-1,) * cells.ndim]
+            dtype = _dates(clock, None, np.array([cells[it].values for it in ends])).dtype
+            # Under Dask each block must have that type, whatever its own dates are.
+            decode = partial(_dates, clock, None if cells.chunks is None else dtype)
+            data = lazy_elemwise_func(cells._data, decode, dtype)
             attrs = {name: it for name, it in cells.attrs.items() if name not in CLOCK}
             return xr.Variable(cells.dims, data, attrs, cells.encoding | clock.attrs)
     return cells

@@ -83,12 +83,10 @@ def polyval(coord: Plan | xr.DataArray, coeffs: Plan, degree_dim: str = "degree"
     labels = coord if isinstance(coord, Builder) else coeffs._plan(values(coord))
     if "fit_units" in coeffs.attrs:
         digits = {name[4:]: it for name, it in coeffs.attrs.items() if name in FITTED_DIGITS}
-        if (units := coord.attrs.get("units", digits["units"])) != digits["units"]:
-            raise Invalid(
-                f"the fit is along dates as {digits['units']!r}, not {units!r}; give the labels so"
-            )
-        labels = labels.assign_attrs(digits)
-        coeffs = coeffs.drop_attrs()
+        given = labels.assign_attrs({k: coord.attrs.get(k, it) for k, it in digits.items()})
+        labels, coeffs = labels.assign_attrs(digits), coeffs.drop_attrs()
+        # The cluster refuses a step whose operands write their dates in two ways.
+        _ = coeffs.isel({degree_dim: 0}, drop=True).clip(labels, given)._outline
     x, powers = labels._then("positions"), coeffs[degree_dim].values.tolist()
     result = coeffs.sel({degree_dim: max(powers)}, drop=True)
     for power in reversed(range(max(powers))):

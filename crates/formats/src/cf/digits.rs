@@ -40,7 +40,7 @@ pub fn measurable(coord: &Coord) -> Result<Coord> {
 
 /// Undoes [`measurable`] for one number of a coordinate.
 pub fn as_written(coord: &Coord) -> impl Fn(f64) -> f64 + use<> {
-    let (layout, calendar) = (text(&coord.attrs, "units").and_then(layout), calendar(coord).ok());
+    let (layout, calendar) = (digit_layout(coord), calendar(coord).ok());
     move |place| {
         let count = place.floor() as i64;
         let digits = match layout.as_deref() {
@@ -55,7 +55,12 @@ pub fn as_written(coord: &Coord) -> impl Fn(f64) -> f64 + use<> {
 
 /// Whether a coordinate's units say that it holds such dates.
 pub fn has_digit_dates(coord: &Coord) -> bool {
-    text(&coord.attrs, "units").and_then(layout).is_some()
+    digit_layout(coord).is_some()
+}
+
+/// The digits of a coordinate's dates, in one spelling.
+pub fn digit_layout(coord: &Coord) -> Option<String> {
+    text(&coord.attrs, "units").and_then(layout)
 }
 
 /// The digits that some units give a date, as in `yyyymmdd`, if there are more than a year's.

@@ -5,10 +5,10 @@ use halocline_core::{Attrs, Coord, CoordValues, DType, Result, ensure, error};
 use super::{
     Date, Meaning, TimeUnits, chain, counts, counts_time,
     dates::calendar,
-    digits::has_digit_dates,
+    digits::{digit_layout, has_digit_dates},
     is_time,
     join::{express, time_units},
-    positions, text, time_step, without_gaps,
+    positions, same_unit, text, time_step, without_gaps,
 };
 
 /// The attributes that make numbers times. xarray marks durations with a `dtype`.
@@ -70,6 +70,12 @@ impl Scale {
         self.span.is_some()
     }
 
+    /// Whether they are pure numbers, of which a duration's multiple is a duration.
+    pub fn is_pure(&self) -> bool {
+        let units = text(&self.ticks.attrs, "units").unwrap_or_default();
+        !self.is_span() && (units.trim().is_empty() || same_unit(units, "1"))
+    }
+
     /// Makes these the attributes of numbers on this scale.
     pub fn mark(&self, attrs: &mut Attrs) {
         Self::forget_time(attrs);
@@ -110,8 +116,12 @@ impl Scale {
             _ if self.is_span() || other.is_span() => return self.check_same_step(other),
             _ => return Ok(()),
         };
-        let is_same =
-            matches!((positions(own, own), positions(theirs, own)), (Ok(a), Ok(b)) if a == b);
+        let is_same = match [own, theirs].map(digit_layout) {
+            [None, None] => {
+                matches!((positions(own, own), positions(theirs, own)), (Ok(a), Ok(b)) if a == b)
+            }
+            [a, b] => a == b && calendar(own).ok() == calendar(theirs).ok(),
+        };
         self.ensure_agrees(is_same, what, other)
     }
 

@@ -64,9 +64,9 @@ impl Lowering<'_> {
             let [left, right] =
                 if with.reflected { [&theirs, &own_labels] } else { [&own_labels, &theirs] };
             let multiple = |of: &Described, by: &Described| {
-                let is_plain = !by.attrs.contains_key("units") && !by.scale().is_span();
+                let is_pure = by.scale().is_pure();
                 Some(of.scale())
-                    .filter(|it| is_plain && it.sense() == Sense::Duration && it.step() != Some(1))
+                    .filter(|it| is_pure && it.sense() == Sense::Duration && it.step() != Some(1))
             };
             let turned = || multiple(right, left).filter(|_| op.function == Function::Multiply);
             value.labels.keep_only(Sense::Quantity);

@@ -45,10 +45,7 @@ impl Lowering<'_> {
         let operator = frame.cast(exact, output)?;
         // Only a duration over a number is one. Dividing is how spans and nanoseconds are converted.
         let is_part = position == 0
-            && others
-                .iter()
-                .filter_map(|it| it.array())
-                .all(|it| !it.labels.attrs.contains_key("units"))
+            && others.iter().filter_map(|it| it.array()).all(|it| it.labels.scale().is_pure())
             && value.labels.scale().step().is_some_and(|step| step != 1);
         if name == "floor_divide" && !is_part {
             value.labels.keep_only(Sense::Quantity);

@@ -75,7 +75,9 @@ pub fn kept_by(step: &Step) -> Sense {
         Stencil(_) => Sense::Duration,
         Apply(it) if ["floor", "trunc"].contains(&&*it.function) => Sense::Digits,
         Apply(it) if ["ceil", "rint"].contains(&&*it.function) => Sense::Date,
-        Apply(it) if ["remainder", "floor_divide"].contains(&&*it.function) => Sense::Duration,
+        Apply(it) if ["remainder", "fmod", "floor_divide", "copysign"].contains(&&*it.function) => {
+            Sense::Duration
+        }
         Astype { dtype } if *dtype != DType::Bool => Sense::Digits,
         Apply(_)
         | Astype { .. }
