@@ -11,3 +11,5 @@
 **Tests.** `test_units_in_latin1_that_differ_only_beyond_ascii` and `test_units_that_were_stored_with_a_mark_take_one_spelling`.
 
 **Cost.** None is known.
+
+**Later.** The third new tester of clients showed that the mark was also accepted in a new part, where xarray puts it. Only the stored array may have it. See `test_units_with_a_mark_are_not_taken_for_known_ones`.

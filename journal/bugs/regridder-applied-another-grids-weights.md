@@ -15,3 +15,5 @@
 **Tests.** `test_weights_of_another_grid_are_refused`, `test_weights_of_a_shifted_grid_are_refused` and `test_cells_beyond_the_source_or_its_mask_may_take_from_afar` in `test_meanings.py`. `test_regrid.py` multiplies by random matrices, and so turns this check off.
 
 **Cost.** A matrix that is no regridding is refused if both grids have a latitude and a longitude.
+
+**Later.** The third new tester of clients showed that the check of shifts refused a fine target just beyond a coast, and passed bilinear weights half a cell away. A fine target is now off only if the source cell under it is in use, and graded weights must centre within 0.35 of a cell. Asking the first of every target let shifts through on coarse ones, which skip source cells. See `test_a_bay_may_take_from_the_nearest_sea`.

@@ -96,8 +96,8 @@ def check_near(file: xr.Dataset, source: Grid, target: Grid) -> None:
 def _check_centred(old: Any, new: Any, rows: Any, columns: Any, weights: Any) -> None:
     """Refuses weights by which most cells of a map take from one side, as on a shifted grid.
 
-    Sound weights centre on their cell, to within half a source cell. Those at an edge or a coast do
-    not, but they lean different ways.
+    Sound weights centre on their cell: closely if they are graded, and else to within half a source
+    cell. Those at an edge or a coast do not, as the source has no cell there.
     """
     if old.ndim != 3 or new.ndim != 3 or min(*old.shape, *new.shape) < 3:
         return
@@ -110,15 +110,23 @@ def _check_centred(old: Any, new: Any, rows: Any, columns: Any, weights: Any) ->
     with np.errstate(all="ignore"):
         away = new[cells] - np.transpose(sums / np.linalg.norm(sums, axis=0))
         shift = (steps @ away[..., None])[..., 0] / np.square(steps).sum(axis=-1)
+    is_graded = (
+        np.bincount(rows, weights != weights[first][np.searchsorted(cells, rows)])[cells] > 0
+    )
+    halves = np.sign(shift) / 2 * (is_graded[:, None] & (abs(shift) > 0.35))
+    leans = np.where(abs(shift) > 0.6, shift.round(), halves) + 0
     # The middle of a large cell's area is a little nearer the equator than its label is.
-    is_off = (abs(shift) > 0.6).any(axis=1) & (np.linalg.norm(away, axis=1) > sizes[cells] / 20)
+    is_off = leans.any(axis=1) & (np.linalg.norm(away, axis=1) > sizes[cells] / 20)
     due = np.transpose(place) + shift.round()
     is_off &= ((due >= 0) & (due < shape)).all(axis=1)
-    shifts, counts = np.unique(shift[is_off].round().astype(int), axis=0, return_counts=True)
+    # A finer target takes from every source cell that it covers, unless that is masked.
+    is_finer = sizes[cells] < _diagonals(old)[columns[first]] / 2
+    is_off &= ~is_finer | np.isin(due[:, 0] * shape[1] + due[:, 1], columns)
+    ways, counts = np.unique(leans[is_off], axis=0, return_counts=True)
     if counts.max(initial=0) > max(len(cells) / 2, edges):
         raise Invalid(
             f"the weights are not for these grids: most of the target's cells lie "
-            f"{shifts[counts.argmax()].tolist()} source cells from those that they take from; give "
+            f"{ways[counts.argmax()].tolist()} source cells from those that they take from; give "
             "the grids that the weights were made for"
         )
 

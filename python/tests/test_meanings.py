@@ -229,7 +229,8 @@ def test_weights_of_a_shifted_grid_are_refused(
     source = client.put(fresh(), cells)
     got = halocline.Regridder(source, target, weights=weights)(source).values
     np.testing.assert_allclose(got.ravel(), matrix @ cells.values.ravel())
-    for moved in {"lon": old + 1}, {"lat": old - 1}:
+    halves = [{"lon": old + 0.5}] if method == "bilinear" else []
+    for moved in {"lon": old + 1}, {"lat": old - 1}, *halves:
         shifted = client.put(fresh(), cells.assign_coords(moved))
         with pytest.raises(halocline.Invalid, match="not for these grids"):
             halocline.Regridder(shifted, target, weights=weights)
@@ -348,3 +349,53 @@ def test_one_variable_of_two_datasets_has_a_histogram(client: halocline.Client) 
     counts = halocline.histogram(model, obs, bins=[[0, 0.5, 1]] * 2).compute()
     assert counts.dims == tuple(f"{it}.t_bin" for it in names)
     assert counts.values.tolist() == [[1, 0], [0, 2]]
+
+
+def test_a_remainder_or_a_fraction_of_hours_is_in_hours(client: halocline.Client) -> None:
+    date = last(client, pd.date_range("2020", periods=2))
+    lead = last(client, pd.to_timedelta([6, 36], "h"))
+    halves = [xr.DataArray(0.5, attrs={"units": it}) for it in ("1", "fraction", "")]
+    for part in np.fmod(lead, 24), np.copysign(lead, -1), *(lead * it for it in halves):
+        with pytest.raises(halocline.Invalid, match="count time differently"):
+            (date + part).compute()
+
+
+def test_a_duration_over_a_span_is_a_number(client: halocline.Client) -> None:
+    date = last(client, pd.date_range("2020", periods=2, freq="h"))
+    lead = last(client, pd.to_timedelta([6, 36], "h"))
+    for ratio in lead // (date - date), lead / (date - date):
+        assert "units" not in ratio.attrs
+
+
+def test_a_fit_along_digits_takes_any_spelling_of_them(client: halocline.Client) -> None:
+    time = "time", [20200131, 20200201], {"units": "YYYYMMDD"}
+    fit = client.put(fresh(), xr.DataArray([1.0, 2], {"time": time}, "time")).polyfit("time", 1)
+    for units in "yyyymmdd", "day as %Y%m%d.%f":
+        days = xr.DataArray([20200202], dims="time", attrs={"units": units})
+        assert halocline.polyval(days, fit.polyfit_coefficients).values == pytest.approx([3])
+    months = xr.DataArray([202002], dims="time", attrs={"units": "YYYYMM"})
+    with pytest.raises(halocline.Invalid, match="YYYYMMDD"):
+        halocline.polyval(months, fit.polyfit_coefficients)
+
+
+@pytest.mark.filterwarnings("ignore::xarray.SerializationWarning")
+@pytest.mark.parametrize("chunks", [None, {"x": 1}])
+def test_dates_that_run_past_2262_are_read_lazily(client: halocline.Client, chunks: Any) -> None:
+    when = "x", [1.0, 109000], {"units": "days since 2000-01-01"}
+    dates = client.put(fresh(), xr.Dataset({"when": when})).to_xarray(chunks=chunks).when
+    assert [str(it)[:10] for it in dates.values] == ["2000-01-02", "2298-06-07"]
+
+
+@pytest.mark.filterwarnings("ignore::xarray.SerializationWarning")
+def test_lazy_dates_from_an_old_origin_may_begin_with_land(client: halocline.Client) -> None:
+    when = "x", [np.nan, 17522904.0, np.nan], {"units": "hours since 1-1-1"}
+    dates = client.put(fresh(), xr.Dataset({"when": when})).to_xarray().when.load()
+    assert dates.dt.year[1] == 2000
+
+
+def test_a_bay_may_take_from_the_nearest_sea(client: halocline.Client) -> None:
+    old, lat, lon = np.arange(24.0), np.arange(10.05, 12, 0.1), np.arange(12.65, 14, 0.1)
+    columns = np.repeat(lat.round().astype(int) * len(old) + 12, len(lon))
+    source, target = client.put(fresh(), square(24)), xr.Dataset(coords={"lat": lat, "lon": lon})
+    got = halocline.Regridder(source, target, weights=taking(columns))(source).values
+    assert got.ravel().tolist() == square(24).values.ravel()[columns].tolist()

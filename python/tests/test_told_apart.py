@@ -163,6 +163,9 @@ def logged(*dates: str) -> xr.Dataset:
         ["20-12-31", "21-01-01", "21-01-02", "21-01-01"],
         ["31.12.2019 06:00", "31.12.2019 18:00", "01.01.2020", "31.12.2019 6:00 PM"],
         ["31-Jan-20", "01-Feb-20", "02-Feb-20", "01-FEB-20"],
+        ["31.01.20", "01.02.20", "02.02.20", "01.02.20"],
+        ["31 Jan 20", "01FEB20", "02FEB20:06:00:00", "1 Feb 20"],
+        ["1/2/20 6:00:00.25", "1/2/20 6:00:00.5", "1/2/20 8:00 +01:00", "1/2/20 07:00 +0000"],
     ],
 )
 def test_a_day_in_any_countrys_order_is_appended_once(
@@ -315,3 +318,53 @@ def test_a_job_in_place_keeps_the_arrays_key(site: Importer) -> None:
     array.clip(0, 9).drop_attrs().submit(array.name, overwrite=True).result()
     with pytest.raises(halocline.Invalid, match="already has"):
         site.client.put(array.name, casts, append_dim="obs")
+
+
+@pytest.mark.parametrize(
+    ("days", "listed"),
+    [(["31/01/2020", "01/02/2020"], [3, 0, 2, 1]), (["02/01/2020", "01/02/2020"], [0, 1, 2, 3])],
+)
+def test_such_days_give_an_order_only_if_all_readings_agree(
+    site: Importer, days: list[str], listed: list[int]
+) -> None:
+    steps = [
+        xr.Dataset({"sst": ("row", [nth])}, {"day": ("row", [days[nth // 2]]), "hour": nth % 2})
+        for nth in listed
+    ]
+    pattern = f"{saved(site, *steps)[0].parent}/*.nc"
+    array = site.load(pattern, "--concat-dim", "row", "--key", "day,hour")
+    assert array.values.tolist() == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("dims", [(), ("row", "pixel")])
+def test_such_days_give_way_to_a_true_time(site: Importer, dims: tuple[str, ...]) -> None:
+    def scan(hour: int, made: str) -> xr.Dataset:
+        taken = np.full((1,) * len(dims), np.datetime64("2020", "ns") + np.timedelta64(hour, "h"))
+        labels = {"taken": (dims, taken), "made": ("row", [made])}
+        return xr.Dataset({"sst": (("row", "pixel"), [[1.0]])}, labels)
+
+    first, again, new = saved(site, scan(0, "05/02/20"), scan(0, "06/02/20"), scan(1, "05/02/20"))
+    name = site.load(first).name
+    assert "it already has" in site.refusal(again, "--append-dim", "row", name=name)
+    site.cluster.run("import", new, name, "--append-dim", "row")
+
+
+def test_such_days_are_only_data_if_they_date_no_step(site: Importer) -> None:
+    def cast(nth: int) -> xr.Dataset:
+        texts = {"checked": ("station", [f"0{nth + 1}/02/2019"]), "batch": ("cast", ["01/02/2019"])}
+        return xr.Dataset({"sst": (("cast", "station"), [[1.0]])} | texts, {"cast": [nth]})
+
+    pattern = f"{saved(site, cast(0), cast(1))[0].parent}/*.nc"
+    assert list(site.load(pattern, "--concat-dim", "cast").coords) == ["cast"]
+
+
+def test_a_scalar_duration_does_not_hide_such_a_day(site: Importer) -> None:
+    exposure = {"exposure": ((), 10.0, {"units": "minutes"})}
+    (path,) = saved(site, logged("02/01/2020").assign_coords(exposure))
+    assert "it already has" in site.refusal(path, "--append-dim", "row", name=site.load(path).name)
+
+
+def test_units_with_a_mark_are_not_taken_for_known_ones(site: Importer) -> None:
+    name = site.load(*in_latin1(site, "NETCDF3_CLASSIC", "mg/m²")).name
+    with pytest.raises(halocline.Invalid, match="its units are"):
+        site.client.put(name, day(1, units="mg/m\ufffd").sst, append_dim="time")

@@ -100,8 +100,16 @@ pub fn clocks<'a>(coords: &'a [Coord], dim: &str) -> Vec<&'a Coord> {
     let mut times = surest_times(own.into_iter().chain(others));
     if times.first().is_some_and(|first| first.name == dim) {
         times.truncate(1);
+    } else if own.is_some() || coords.iter().any(|it| may_date(it, dim)) {
+        times.retain(|it| sign(it) > Some(Sign::Unsure));
     }
     times
+}
+
+/// Whether a coordinate gives a dimension's steps a surer time than an [`UnsureDate`].
+pub fn may_date(coord: &Coord, dim: &str) -> bool {
+    let is_along = coord.dims.is_empty() || coord.dims.iter().any(|it| it == dim);
+    is_along && sign(coord) > Some(Sign::Unsure)
 }
 
 /// Those of some coordinates that hold dates, or else those that hold other times.

@@ -24,8 +24,8 @@ mod written;
 
 pub use calendar::Calendar;
 pub use clock::{
-    clocks, has_dates, holds_times, index, is_called_time, is_declared_time, ranks, surest_times,
-    text_date, text_dates, without_gaps,
+    clocks, has_dates, holds_times, index, is_called_time, is_declared_time, may_date, ranks,
+    surest_times, text_date, text_dates, without_gaps,
 };
 pub use dates::{DateParts, dates, time_step};
 pub use decode::{Decoded, Decoder, Ranges, decides_values, decoded_attrs, settle, strip_encoding};

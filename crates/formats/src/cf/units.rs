@@ -77,11 +77,10 @@ const PREFIXES: [(&str, &str, f64); 12] = [
 /// Longer texts are only compared as they are, which also bounds the depth of brackets.
 const LONGEST: usize = 256;
 
-/// Whether a number means the same in both units.
+/// Whether a number in the unit `a` means the same in `b`. Only `b` may lack letters that `a` has.
 pub fn same_unit(a: &str, b: &str) -> bool {
     a.trim() == b.trim()
         || spells_out(a, b)
-        || spells_out(b, a)
         || parse(a).zip(parse(b)).is_some_and(|(a, b)| a.equals(&b))
 }
 

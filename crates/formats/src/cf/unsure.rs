@@ -1,6 +1,7 @@
 //! Dates in text that mean different days in different countries, as `02/01/2020` does.
 //!
-//! Nothing guesses which day one is. They cannot be put in order, but they do tell steps apart.
+//! Nothing guesses which day one is. They tell steps apart, and give an order only if every way to
+//! read them gives the same.
 
 use std::sync::LazyLock;
 
@@ -9,33 +10,56 @@ use regex::Regex;
 
 use super::written::month_named;
 
-/// Such a date: its three fields as they stand, and its seconds after midnight.
+/// Such a date: its three fields as they stand, and its nanoseconds after midnight.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct UnsureDate([i64; 3], i64);
 
 impl UnsureDate {
-    /// Reads `2/1/20`, `02.01.2020 06:00`, `02-Jan-20 6:00:00 PM` and the like.
+    /// Reads `2/1/20`, `02.01.2020 06:00 +01:00`, `02JAN20`, `02-Jan-20 6:00:00.5 PM` and the like.
     pub fn parse(text: &str) -> Option<Self> {
         static FORM: LazyLock<Regex> = LazyLock::new(|| {
-            let form = r"(?ix-u) ^ (\d\d?) [-/.] (\d\d? | [a-z]{3,9}) (?: [-/] (\d\d) | [-/.] (\d{4}) )
-                (?: [T_,\s]+ (\d\d?) (?: :? (\d\d) (?: :? (\d\d) (?: \.0+ )? )? )?
-                    \s* ([ap]m)? \s* (?:Z|UTC|GMT)? )? $";
+            let form = r"(?ix-u) ^
+                (?<a>\d\d?) (?: (?<mark>[-/.]) (?<b>\d\d?) [-/.] | [-/.\s]* (?<month>[a-z]{3,9}) [-/.\s]* )
+                (?<c>\d{4}|\d\d)
+                (?: [T_,:\s]+ (?<hour>\d\d?)
+                    (?: :? (?<minute>\d\d) (?: :? (?<second>\d\d) (?: \. (?<part>\d{1,9}) )? )? )?
+                    \s* (?<half>[ap]m)? \s* (?:Z|UTC|GMT)? (?<zone> [-+] \d\d :? \d\d )? )? $";
             Regex::new(form).expect("it is valid")
         });
         let found = FORM.captures(text.trim())?;
-        let number = |nth| found.get(nth).and_then(|it| it.as_str().parse::<i64>().ok());
-        let (first, second) = (number(1)?, number(2).or_else(|| month_named(&found[2]))?);
-        let [hour, minute, seconds] = [5, 6, 7].map(|nth| number(nth).unwrap_or(0));
-        let is_late = found.get(8).map(|half| half.as_str().eq_ignore_ascii_case("pm"));
-        let hour = is_late.map_or(hour, |is_late| hour % 12 + 12 * i64::from(is_late));
-        let fields = [first, second, number(3).or(number(4))?];
-        (1..=31).contains(&second).then_some(Self(fields, (hour * 60 + minute) * 60 + seconds))
+        let field = |name| found.name(name).map_or("", |it| it.as_str());
+        let number = |name| field(name).parse::<i64>().ok();
+        // Such as `1.2.10` is a version.
+        if field("mark") == "." && field("a").len() + field("b").len() + field("c").len() < 6 {
+            return None;
+        }
+        let [hour, minute, second] = ["hour", "minute", "second"].map(|it| number(it).unwrap_or(0));
+        let hour = match &*field("half").to_lowercase() {
+            "" => hour,
+            half => hour % 12 + 12 * i64::from(half == "pm"),
+        };
+        let zone = field("zone").replace(':', "").parse().unwrap_or(0_i64);
+        let seconds = ((hour - zone / 100) * 60 + minute - zone % 100) * 60 + second;
+        let part: i64 = format!("{:0<9}", field("part")).parse().ok()?;
+        let middle = number("b").or_else(|| month_named(field("month")))?;
+        let date = Self([number("a")?, middle, number("c")?], seconds * 1_000_000_000 + part);
+        date.is_possible().contains(&true).then_some(date)
     }
 
-    /// Its rank among its like if the day comes first, if the month does, and if the year does.
+    /// Its year, month and day if the day comes first, if the month does, and if the year does.
+    fn readings(self) -> [[i64; 3]; 3] {
+        let [a, b, c] = self.0;
+        [[c, b, a], [c, a, b], [a, b, c]]
+    }
+
+    /// Whether each of those three ways gives a month and a day.
+    pub fn is_possible(self) -> [bool; 3] {
+        self.readings().map(|[_, m, d]| (1..=12).contains(&m) && (1..=31).contains(&d))
+    }
+
+    /// Its rank among its like in each of those ways.
     pub fn ranks(self) -> [(i64, i64); 3] {
-        let Self([a, b, c], time) = self;
-        [[c, b, a], [c, a, b], [a, b, c]].map(|[y, m, d]| ((y * 100 + m) * 10_000 + d, time))
+        self.readings().map(|[y, m, d]| ((y * 100 + m) * 10_000 + d, self.1))
     }
 
     /// Those of a coordinate, if all its texts are such dates or blank.

@@ -69,13 +69,22 @@ fn unlisted_clocks(dataset: &Dataset, of: &Variable, coords: &[Coord]) -> Result
     }
     let mut sides = Vec::from_iter(of.dims.iter().zip(&of.shape));
     sides.sort_by_key(|(dim, _)| !dim.to_lowercase().contains("time"));
-    let is_untimed = !coords.iter().any(cf::holds_times);
-    let are_unsure = |it: &Coord| is_untimed && cf::UnsureDate::all(it).is_some();
-    let kinds: [&dyn Fn(&Coord) -> bool; 2] = [&cf::has_dates, &are_unsure];
-    let mut found = kinds.into_iter().flat_map(|kind| {
-        sides.iter().map(move |&(dim, &len)| dates_along(dataset, of, coords, (dim, len), kind))
-    });
-    found.find(|it| !it.as_ref().is_ok_and(Vec::is_empty)).unwrap_or(Ok(Vec::new()))
+    for &(dim, &len) in &sides {
+        let found = dates_along(dataset, of, coords, (dim, len), &cf::has_dates)?;
+        if !found.is_empty() {
+            return Ok(found);
+        }
+    }
+    // Dates that give no order serve only to tell apart steps that have no other label.
+    let is_labelled = |dim: &str| {
+        let is_timed = |it: &Coord| !it.dims.is_empty() && cf::holds_times(it);
+        coords.iter().any(|it| it.name == dim || is_timed(it) || cf::may_date(it, dim))
+    };
+    let are_unsure = |it: &Coord| cf::UnsureDate::all(it).is_some();
+    let steps = sides.first().filter(|(dim, _)| !is_labelled(dim));
+    steps.map_or(Ok(Vec::new()), |&(dim, &len)| {
+        dates_along(dataset, of, coords, (dim, len), &are_unsure)
+    })
 }
 
 /// The other variables of a group that hold dates along just one dimension, as far as there is room.

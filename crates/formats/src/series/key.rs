@@ -41,7 +41,8 @@ pub fn times<'a>(coords: &'a [Coord], dim: &str) -> Vec<&'a Coord> {
     if !clocks.is_empty() || cf::index(coords, dim).is_some() {
         return clocks;
     }
-    let wider = cf::surest_times(coords.iter().filter(|it| it.dims.iter().any(|own| own == dim)));
+    let along = coords.iter().filter(|it| it.dims.iter().any(|own| own == dim));
+    let wider = cf::surest_times(along.filter(|it| cf::may_date(it, dim)));
     let is_dated_otherwise = || coords.iter().any(|it| !it.dims.is_empty() && cf::has_dates(it));
     if !wider.is_empty() || is_dated_otherwise() {
         return wider;

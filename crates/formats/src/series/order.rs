@@ -98,24 +98,39 @@ fn is_unsure(coord: &Coord) -> bool {
 }
 
 /// The order of the files' first steps: by the dimension's own coordinate, and then by each label
-/// of the key. Files that these do not tell apart stay as they were listed.
+/// of the key. Files that these do not tell apart stay as they were listed, and so do all if their
+/// dates can be read in ways that give different orders.
 fn by_first_step(headers: &[Header], dim: &str, key: &Key) -> Vec<usize> {
-    let first = |header: &Header, name: &str| {
-        let [own, like] = [header, &headers[0]].map(|it| it.own.iter().find(|it| it.name == name));
-        match (cf::ranks(own?, like?), &own?.values) {
-            (Ok(ranks), _) => Some((ranks[0], String::new())),
-            (_, CoordValues::Text(texts)) if !is_unsure(own?) => {
-                Some((Position::default(), texts[0].clone()))
-            }
-            _ => None,
-        }
-    };
     let names = || [dim].into_iter().chain(key.labels.iter().map(String::as_str));
-    let firsts = |header| Vec::from_iter(names().map(|name| first(header, name)));
-    let firsts = Vec::from_iter(headers.iter().map(firsts));
-    let mut order = Vec::from_iter(0..headers.len());
-    order.sort_by(|&a, &b| firsts[a].partial_cmp(&firsts[b]).expect("no position is missing"));
-    order
+    let listed = Vec::from_iter(0..headers.len());
+    // Nothing, if a date cannot be read in that way.
+    let sorted = |way: usize| {
+        let first = |header: &Header, name: &str| {
+            let [Some(own), Some(like)] =
+                [header, &headers[0]].map(|it| it.own.iter().find(|it| it.name == name))
+            else {
+                return Some(None);
+            };
+            if let Some(dates) = cf::UnsureDate::all(own) {
+                let (day, time) = dates[0].ranks()[way];
+                let is_possible = dates.iter().all(|it| it.is_possible()[way]);
+                return is_possible.then(|| Some(((day.into(), time as f64), String::new())));
+            }
+            Some(match (cf::ranks(own, like), &own.values) {
+                (Ok(ranks), _) => Some((ranks[0], String::new())),
+                (_, CoordValues::Text(texts)) => Some((Position::default(), texts[0].clone())),
+                _ => None,
+            })
+        };
+        let firsts = |header| names().map(|name| first(header, name)).collect::<Option<Vec<_>>>();
+        let firsts = headers.iter().map(firsts).collect::<Option<Vec<_>>>()?;
+        let mut order = listed.clone();
+        order.sort_by(|&a, &b| firsts[a].partial_cmp(&firsts[b]).expect("no position is missing"));
+        Some(order)
+    };
+    let mut orders = Vec::from_iter((0..3).filter_map(sorted));
+    orders.dedup();
+    <[_; 1]>::try_from(orders).map_or(listed, |[only]| only)
 }
 
 /// One of a coordinate's values, for a message.
