@@ -74,6 +74,8 @@ class Moving(Builder):
         pad_width: Indexers = None,
         mode: Literal["constant", "edge", "wrap", "reflect", "symmetric"] = "constant",
         constant_values: Operand | None = None,
+        *,
+        keep_attrs: bool | None = None,
         **more: int | tuple[int, int],
     ) -> Plan:
         """Adds cells at the ends of dimensions, as in `lon=2` or `time=(1, 0)`."""
@@ -86,7 +88,7 @@ class Moving(Builder):
         for dim, width in {**(pad_width or {}), **more}.items():
             before, after = width if isinstance(width, Sequence) else (width, width)
             plan = plan._then("pad", dim=dim, before=before, after=after, **rule)
-        return plan
+        return plan.drop_attrs() if keep_attrs is False else plan
 
     def sortby(self, variables: Any, ascending: bool = True) -> Plan:
         """Sorts by coordinates, or by DataArrays of one dimension. The first counts most."""

@@ -399,3 +399,8 @@ def test_a_bay_may_take_from_the_nearest_sea(client: halocline.Client) -> None:
     source, target = client.put(fresh(), square(24)), xr.Dataset(coords={"lat": lat, "lon": lon})
     got = halocline.Regridder(source, target, weights=taking(columns))(source).values
     assert got.ravel().tolist() == square(24).values.ravel()[columns].tolist()
+
+
+def test_pad_takes_keep_attrs(client: halocline.Client) -> None:
+    array = client.put(fresh(), xr.DataArray([1.0], dims="x", attrs={"units": "K"}))
+    assert [array.pad(x=1, keep_attrs=it).attrs for it in (True, False)] == [{"units": "K"}, {}]

@@ -368,3 +368,11 @@ def test_units_with_a_mark_are_not_taken_for_known_ones(site: Importer) -> None:
     name = site.load(*in_latin1(site, "NETCDF3_CLASSIC", "mg/m²")).name
     with pytest.raises(halocline.Invalid, match="its units are"):
         site.client.put(name, day(1, units="mg/m\ufffd").sst, append_dim="time")
+
+
+def test_the_dates_of_stations_do_not_hide_those_of_steps(site: Importer) -> None:
+    dates = {"when": ("obs", [np.datetime64("2020")]), "built": ("site", [np.datetime64("2010")])}
+    (path,) = saved(site, xr.Dataset({"sst": (("site", "obs"), [[1.0]])} | dates))
+    name = site.load(path, "--variable", "sst").name
+    again = site.refusal(path, "--variable", "sst", "--append-dim", "obs", name=name)
+    assert "it already has" in again

@@ -67,13 +67,21 @@ fn unlisted_clocks(dataset: &Dataset, of: &Variable, coords: &[Coord]) -> Result
     if coords.iter().any(dates_cells) {
         return Ok(Vec::new());
     }
+    let is_called_time = |dim: &str| dim.to_lowercase().contains("time");
     let mut sides = Vec::from_iter(of.dims.iter().zip(&of.shape));
-    sides.sort_by_key(|(dim, _)| !dim.to_lowercase().contains("time"));
+    sides.sort_by_key(|(dim, _)| !is_called_time(dim));
+    // Any dimension that has no label may be the one that grows, unless another is called time.
+    let mut all = coords.to_vec();
     for &(dim, &len) in &sides {
-        let found = dates_along(dataset, of, coords, (dim, len), &cf::has_dates)?;
-        if !found.is_empty() {
-            return Ok(found);
+        if all.len() == coords.len() || cf::index(coords, dim).is_none() {
+            all.extend(dates_along(dataset, of, &all, (dim, len), &cf::has_dates)?);
         }
+        if all.len() > coords.len() && is_called_time(dim) {
+            break;
+        }
+    }
+    if all.len() > coords.len() {
+        return Ok(all.split_off(coords.len()));
     }
     // Dates that give no order serve only to tell apart steps that have no other label.
     let is_labelled = |dim: &str| {
