@@ -11,6 +11,8 @@ use crate::{
 
 /// All of a node's room for the jobs of one line.
 pub const ROOM: u32 = 1 << 16;
+/// One user leaves some of each node's room to the others.
+pub const USERS_ROOM: u32 = ROOM / 4 * 3;
 /// The line of the jobs whose programs are large enough for their memory to limit them.
 pub const HEAVY_LINE: u8 = u8::MAX;
 /// The first line is for jobs with less than this on each node, and each next one for eight times more.
@@ -19,6 +21,11 @@ const FIRST_LINE_BYTES: u64 = 16 << 20;
 const MOST_NAMED_NODES: usize = 128;
 /// About how many times over a node holds a running job's program, in its plans and its messages.
 const PROGRAM_COPIES: u64 = 32;
+
+/// The line of a job with this much work, unless it is heavy.
+pub fn size(work: u64) -> u8 {
+    (work / FIRST_LINE_BYTES).checked_ilog(8).map_or(0, |it| it as u8 + 1)
+}
 
 /// A job's claim. `placement` has the nodes that it will run on, if those are known.
 pub fn of(local: &LocalNode, job: &Job, placement: Option<&Placement>) -> Claim {
@@ -33,9 +40,9 @@ pub fn of(local: &LocalNode, job: &Job, placement: Option<&Placement>) -> Claim 
     let program = postcard::serialize_with_flavor::<_, _, usize>(stages, Size::default());
     let memory = PROGRAM_COPIES * program.expect("plain data always serialises") as u64;
     let of_memory = memory * u64::from(ROOM) / (local.settings.memory_bytes / 4).max(64 << 20);
-    let (line, part) = match of_memory.min(ROOM.into()) as u32 {
+    let (line, part) = match of_memory.min(USERS_ROOM.into()) as u32 {
         part if part > even_part => (HEAVY_LINE, part),
-        _ => ((work / FIRST_LINE_BYTES).checked_ilog(8).map_or(0, |it| it as u8 + 1), even_part),
+        _ => (size(work), even_part),
     };
     let named = nodes.filter(|nodes| nodes.len() <= MOST_NAMED_NODES);
     Claim {

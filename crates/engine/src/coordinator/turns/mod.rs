@@ -36,6 +36,8 @@ const UNASKED: usize = 2;
 const QUIET_AFTER: Duration = Duration::from_secs(1);
 /// How many of a coordinator's waiting jobs in each line the leader hears of.
 const MOST_TOLD: usize = 64;
+/// It also hears of this many of a user's on each set of nodes, since those in front may have no room.
+const TOLD_ALIKE: usize = 4;
 
 /// The turns of the jobs that this node coordinates.
 pub struct Turns {
@@ -175,16 +177,25 @@ impl State {
         self.jobs.values().map(|entry| &entry.claim)
     }
 
-    /// The running jobs, and of each line's waiting ones the first few and the oldest.
+    /// The running jobs, and of each line's waiting ones the first few and the oldest. Each user may
+    /// add as many again that are unlike those.
     fn to_tell(&self) -> Vec<Claim> {
         let mut lines = BTreeMap::new();
         for claim in self.claims().filter(|claim| !claim.is_running) {
             lines.entry(claim.line).or_insert((claim.job, 0));
         }
+        let (mut alike, mut added) = (BTreeMap::<_, usize>::new(), BTreeMap::<_, usize>::new());
         let waiting = rules::in_order(self.claims()).into_iter().filter(|claim| {
             let (oldest, count) = lines.get_mut(&claim.line).expect("the job is in its line");
             *count += 1;
-            *count <= MOST_TOLD || claim.job == *oldest
+            let alike = alike.entry((claim.line, claim.user, claim.nodes.clone())).or_default();
+            *alike += 1;
+            if *count <= MOST_TOLD || claim.job == *oldest {
+                return true;
+            }
+            let added = added.entry((claim.line, claim.user)).or_default();
+            *added += usize::from(*alike <= TOLD_ALIKE);
+            *alike <= TOLD_ALIKE && *added <= MOST_TOLD
         });
         waiting.chain(self.claims().filter(|claim| claim.is_running)).cloned().collect()
     }
@@ -222,5 +233,26 @@ impl State {
                 return;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use halocline_core::NodeId;
+
+    use super::*;
+
+    #[test]
+    fn a_flood_hides_no_job_of_another_user_or_on_other_nodes_from_the_leader() {
+        let mut state = State::default();
+        let jobs = [(1, 1, 0); 1000].into_iter().chain([(2, 5000, 0), (1, 5000, 1)]);
+        for ((user, work, node), job) in jobs.zip((0..).map(JobId)) {
+            let nodes = Some(vec![NodeId(node)]);
+            let claim = Claim { job, user, line: 0, work, part: 1, nodes, is_running: false };
+            let entry = Entry { claim, since: Instant::now(), place: watch::Sender::new(1) };
+            state.jobs.insert((job, 1), entry);
+        }
+        let told = Vec::from_iter(state.to_tell().iter().map(|claim| claim.job.0));
+        assert_eq!(told[MOST_TOLD..], [1000, 1001]);
     }
 }

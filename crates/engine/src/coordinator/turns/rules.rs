@@ -4,11 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use halocline_core::{JobId, NodeId};
 
-use super::claim::ROOM;
+use super::claim::{ROOM, USERS_ROOM, size};
 use crate::wire::Claim;
 
-/// One user leaves some of each node's room to the others.
-const USERS_ROOM: u32 = ROOM / 4 * 3;
 /// After so many jobs have passed the one that has waited longest, room is kept for that one.
 const MOST_PASSES: u32 = 3;
 /// No room can be kept from jobs that start unasked. After so many of those, it starts without room.
@@ -58,10 +56,17 @@ impl Line {
             waiting.sort_by_key(|claim| Some(claim.job) != oldest);
         }
         let mut place = 0;
+        let mut least = claims.iter().filter(|it| it.is_running).map(|it| size(it.work)).min();
         for claim in waiting {
             let (is_oldest, has_share) = (Some(claim.job) == oldest, taken.user_has_room(claim));
-            let starts =
-                (has_share && taken.all.has_room(claim, ROOM)) || (is_oldest && is_overdue);
+            // Only the heavy line mixes sizes. As much room again is kept there for far smaller jobs.
+            let is_let_by = Some(size(claim.work)) < least && taken.all.has_room(claim, 2 * ROOM);
+            let starts = (has_share && taken.all.has_room(claim, ROOM))
+                || is_let_by
+                || (is_oldest && is_overdue);
+            if starts {
+                least = least.into_iter().chain([size(claim.work)]).min();
+            }
             if starts || (is_oldest && is_due && has_share) {
                 taken.add(claim);
             } else if is_oldest && is_due {
@@ -194,6 +199,18 @@ mod tests {
             });
             assert!(has_started);
         }
+    }
+
+    #[test]
+    fn a_heavy_job_waits_for_no_far_larger_one() {
+        let mut scene = Scene::default();
+        let jobs = [(1, 1 << 40), (2, 1 << 40), (2, 1), (2, 1)].map(|(user, work)| {
+            let job = scene.submit(user, work, 0);
+            scene.1.last_mut().unwrap().part = USERS_ROOM;
+            scene.waiting();
+            job
+        });
+        assert_eq!(scene.waiting(), [jobs[3], jobs[1]]);
     }
 
     #[test]
