@@ -3,11 +3,12 @@
 //! The parts are separate so that no wait can close a circle: a holder of `inputs` may wait for
 //! another node's `buffers`, and a holder of `buffers` for its `replies`, but never the other way.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::FutureExt;
-use halocline_platform::{Account, Activity, Priority};
+use halocline_platform::{Account, Activity, Priority, Share};
+use parking_lot::Mutex;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, oneshot},
     time::timeout,
@@ -90,15 +91,62 @@ impl Budget {
     }
 }
 
+/// A user's bytes of a [`SharedBudget`], and their one pass into its quarter for small jobs.
+type UsersShare = Arc<[Budget; 2]>;
+
 /// A budget of which large work leaves a quarter, so that small jobs and repair never queue behind it.
 pub struct SharedBudget {
     all: Budget,
     large: Budget,
+    /// What each user's large jobs may hold, and apart from those the medium ones.
+    share_bytes: u64,
+    /// The half of the small jobs' quarter that others may pass into.
+    passes: Budget,
+    shares: Mutex<BTreeMap<(u64, bool), UsersShare>>,
 }
 
 impl SharedBudget {
     fn new(bytes: u64) -> Self {
-        Self { all: Budget::new(bytes), large: Budget::new(bytes / 4 * 3) }
+        let (all, large) = (Budget::new(bytes), Budget::new(bytes / 4 * 3));
+        Self {
+            share_bytes: large.bytes(),
+            passes: Budget::new(bytes / 8),
+            all,
+            large,
+            shares: Mutex::default(),
+        }
+    }
+
+    /// One of which a user's jobs get only half.
+    fn halved(bytes: u64) -> Self {
+        Self { share_bytes: bytes / 2, ..Self::new(bytes) }
+    }
+
+    /// Waits for room that a job may hold for long. It queues for its user's share first. Each user may
+    /// also have one modest reservation in the small jobs' quarter, so that others' long jobs stop nobody.
+    pub async fn reserve_share(&self, share: Share, bytes: u64) -> Reservation {
+        let Share { user, priority, .. } = share;
+        if priority.is_small() {
+            return self.reserve(bytes).await;
+        }
+        let new = || Arc::new([self.share_bytes, 1].map(Budget::new));
+        let own =
+            self.shares.lock().entry((user, priority.is_medium())).or_insert_with(new).clone();
+        let [own, pass] = &*own;
+        let held = own.reserve(bytes).await;
+        let waiting = self.reserve_for(priority, bytes);
+        if bytes > self.passes.bytes() / 2 {
+            return held.and(waiting.await);
+        }
+        let newcomer = async {
+            let pass = pass.reserve(1).await.and(self.passes.reserve(bytes).await);
+            pass.and(self.all.reserve(bytes).await)
+        };
+        held.and(tokio::select! {
+            biased;
+            room = waiting => room,
+            room = newcomer => room,
+        })
     }
 
     pub fn bytes(&self) -> u64 {
@@ -157,8 +205,8 @@ impl Memory {
         let sixteenths = |count: u64| bytes / 16 * count;
         Self {
             clients: Budget::new(sixteenths(6)),
-            inputs: SharedBudget::new(sixteenths(3)),
-            summary_inputs: [(); DEPTHS].map(|()| SharedBudget::new(sixteenths(2))),
+            inputs: SharedBudget::halved(sixteenths(3)),
+            summary_inputs: [(); DEPTHS].map(|()| SharedBudget::halved(sixteenths(2))),
             witness_inputs: [(); DEPTHS].map(|()| SharedBudget::new(sixteenths(1))),
             buffers: SharedBudget::new(sixteenths(5)),
             replies: Budget::new(sixteenths(1)),
@@ -217,6 +265,20 @@ mod tests {
             assert!(timeout(Duration::from_secs(1), waiting).await.is_err());
         }
         assert!(timeout(Duration::from_secs(1), memory.inputs.reserve(16 << 20)).await.is_ok());
+    }
+
+    #[tokio::test]
+    async fn long_jobs_leave_room_for_each_further_user() {
+        let memory = Memory::divide(512 << 20);
+        let mut held = Vec::new();
+        for user in 0..4 {
+            let share = |job| Share { user, job, priority: Priority::Large };
+            let take = |job| memory.inputs.reserve_share(share(job), 4 << 20);
+            let take = |job| tokio::task::unconstrained(take(job)).now_or_never();
+            held.push(Vec::from_iter((0..).map_while(take)));
+        }
+        assert_eq!(Vec::from_iter(held.iter().map(Vec::len)), [12, 7, 1, 1]);
+        assert!(memory.inputs.all.try_reserve(12 << 20).is_some(), "small jobs have room too");
     }
 
     #[tokio::test]

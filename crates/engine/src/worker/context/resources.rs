@@ -106,8 +106,8 @@ impl Resources {
 
     /// Waits for room for what one of the output's bricks gets from other nodes.
     pub async fn reserve_inputs(&self, bytes: u64) -> [Reservation; 2] {
-        let (all, priority) = (&self.local.memory.inputs, self.output_account.priority());
-        let room = [self.inputs.reserve(bytes).await, all.reserve_for(priority, bytes).await];
+        let (all, share) = (&self.local.memory.inputs, self.output_account.share);
+        let room = [self.inputs.reserve(bytes).await, all.reserve_share(share, bytes).await];
         if bytes > self.inputs.bytes() {
             self.local.oversized.notify_one();
         }
@@ -117,13 +117,13 @@ impl Resources {
     /// The same for a summary with this many exchanges below it. Each depth has a budget of its
     /// own, so a summary never holds memory that those which it waits for will need.
     pub async fn reserve_summary(&self, depth: usize, bytes: u64, role: Role) -> Vec<Reservation> {
-        let (memory, priority) = (&self.local.memory, self.output_account.priority());
+        let (memory, share) = (&self.local.memory, self.output_account.share);
         match role {
             Role::Author => vec![
                 self.summary_inputs[depth].reserve(bytes).await,
-                memory.summary_inputs[depth].reserve_for(priority, bytes).await,
+                memory.summary_inputs[depth].reserve_share(share, bytes).await,
             ],
-            Role::Witness => vec![memory.witness_inputs[depth].reserve_for(priority, bytes).await],
+            Role::Witness => vec![memory.witness_inputs[depth].reserve_share(share, bytes).await],
         }
     }
 
