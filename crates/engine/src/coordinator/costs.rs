@@ -102,6 +102,7 @@ impl Costs {
         let output = &job.program.output;
         let mut total = self.account.counts();
         self.reports.values().for_each(|report| total.merge(&report.counts));
+        total.add(Counter::BrickBytesWritten, super::quota::one_copy(&self.reports));
         total.add(Counter::ChunksTotal, output.chunk_count());
         total.add(Counter::ChunksComputed, computed);
         total.add(Counter::ChunksReused, reused);

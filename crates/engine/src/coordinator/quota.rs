@@ -1,11 +1,16 @@
 //! Holding a running job to its user's quota, since it was admitted on an estimate.
 
+use std::{cmp::Reverse, collections::BTreeMap};
+
 use halocline_catalog::{Catalog, Stats};
-use halocline_core::{Counter, Counters, Error, ErrorKind, JobId};
+use halocline_core::{Counter, Counters, Error, ErrorKind, JobId, NodeId};
 use tokio::time::sleep;
 
 use super::observers::JobHandle;
-use crate::timeouts;
+use crate::{
+    timeouts,
+    wire::{Report, RunId},
+};
 
 /// Keeps the catalog told of what a job has stored. It ends only if that does not fit, with the
 /// refusal and the job's costs so far.
@@ -14,7 +19,7 @@ pub async fn until_exceeded(catalog: &Catalog, job: JobId, handle: &JobHandle) -
     loop {
         sleep(timeouts::JOB_POLL).await;
         let Some(inspection) = handle.look(false).await else { continue };
-        let bytes = one_copy(&Counters::from_stats(&inspection.stats.counts), catalog.copies());
+        let bytes = Counters::from_stats(&inspection.stats.counts).get(Counter::BrickBytesWritten);
         if bytes > counted {
             match catalog.count_stored(job, bytes).await {
                 Ok(()) => counted = bytes,
@@ -27,10 +32,45 @@ pub async fn until_exceeded(catalog: &Catalog, job: JobId, handle: &JobHandle) -
     }
 }
 
-/// What substitutes write again is not the user's doing, so each may stand for a further copy, as
-/// far as copies can be lost.
-fn one_copy(counts: &Counters, copies: u32) -> u64 {
-    let copies = u64::from(copies);
-    let again = counts.get(Counter::Substitutes).min(copies - 1);
-    counts.get(Counter::BrickBytesWritten) / (copies + again)
+/// What one copy of a job's stages takes so far. Each shard counts once, however many nodes make it:
+/// as on the replica that is furthest with it and shares the most, or on a substitute if none has begun.
+pub fn one_copy(reports: &BTreeMap<(RunId, NodeId), Report>) -> u64 {
+    let mut shards = BTreeMap::new();
+    for ((run, _), report) in reports {
+        for (shard, written) in &report.written {
+            let rank = (written.is_replica, written.bricks, Reverse(written.bytes));
+            let best = shards.entry((run.stage, shard)).or_insert(rank);
+            *best = rank.max(*best);
+        }
+    }
+    shards.into_values().map(|(_, _, Reverse(bytes))| bytes).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use halocline_core::StageId;
+
+    use super::*;
+    use crate::wire::Written;
+
+    fn charge(nodes: &[(bool, u64, u64)]) -> u64 {
+        let run = RunId { stage: StageId { job: JobId(1), index: 0 }, attempt: 0, variant: 0 };
+        let reports = nodes.iter().zip(0..).map(|(&(is_replica, bricks, bytes), node)| {
+            let written = [(0, Written { is_replica, bricks, bytes })].into();
+            ((run, NodeId(node)), Report { written, ..Report::default() })
+        });
+        one_copy(&reports.collect())
+    }
+
+    #[test]
+    fn a_rerun_is_not_charged_for_what_only_a_substitute_must_write() {
+        assert_eq!(charge(&[(true, 8, 5), (true, 8, 5), (false, 8, 800)]), 5);
+        assert_eq!(charge(&[(true, 0, 0), (false, 8, 800)]), 0);
+    }
+
+    #[test]
+    fn a_shard_is_charged_in_full_however_few_nodes_write_it() {
+        assert_eq!(charge(&[(true, 1, 100), (true, 8, 800), (false, 2, 200)]), 800);
+        assert_eq!(charge(&[(false, 8, 800)]), 800);
+    }
 }

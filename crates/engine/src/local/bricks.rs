@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use halocline_core::{Counter, DType, Digest, Layout, Region, Result, ShardId, Tiling};
+use halocline_core::{DType, Digest, Layout, Region, Result, ShardId, Tiling};
 use halocline_platform::Account;
 use halocline_store::{Brick, Buffer, Draft, Entry, Inheritance, Key, Packer, RimCutter, Size};
 use tokio::sync::SemaphorePermit;
@@ -173,7 +173,6 @@ impl LocalNode {
         let total_hashes = producer.total_hashes();
         drop(producer);
         let (entry, size) = draft.finish(key, total_hashes.clone(), held).await?;
-        account.add(Counter::BrickBytesWritten, size.stored - size.shared);
         Ok((entry, size, total_hashes))
     }
 

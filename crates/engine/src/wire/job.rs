@@ -176,6 +176,8 @@ pub struct Report {
     pub headway: u64,
     /// The same by shard.
     pub shard_headway: BTreeMap<u32, u64>,
+    /// What it has made of each shard that it has begun.
+    pub written: BTreeMap<u32, Written>,
     /// The bricks that have gone into its rows of parity from earlier work.
     pub reused_in_rows: Vec<BrickId>,
     pub counts: Counters,
@@ -194,6 +196,16 @@ impl Report {
     pub fn is_busy(&self) -> bool {
         self.tasks.values().any(|(_, state)| *state == TaskState::Working)
     }
+}
+
+/// What one node has made of a shard so far.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Written {
+    /// Whether the shard was planned for it. Any other node may lack earlier work that the job shares.
+    pub is_replica: bool,
+    pub bricks: u64,
+    /// What they take, besides what they share with earlier work.
+    pub bytes: u64,
 }
 
 /// How hard a node has worked since a run began there.

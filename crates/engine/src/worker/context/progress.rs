@@ -17,7 +17,7 @@ use tokio::{
 use crate::{
     chart::{Phase, Shown},
     timeouts,
-    wire::{Load, Outline, Report, ShardTask, TaskNumber, TaskState, Usage},
+    wire::{Load, Outline, Report, ShardTask, TaskNumber, TaskState, Usage, Written},
     worker::plan::StagePlan,
 };
 
@@ -256,6 +256,14 @@ impl RunProgress {
     pub fn note_made(&self, brick: BrickId, made: Made) {
         let earlier = self.made.lock().insert(brick, made);
         assert!(earlier.is_none(), "a run makes each brick once");
+    }
+
+    /// See [`Report::written`].
+    pub fn note_written(&self, shard: u32, change: impl FnOnce(&mut Written)) {
+        self.news.send_if_modified(|news| {
+            change(news.written.entry(shard).or_default());
+            false
+        });
     }
 
     pub fn note_folded(&self) {

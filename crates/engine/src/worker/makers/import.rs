@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::try_join_all;
-use halocline_core::{BrickId, Counter, Digest, NodeId, Region, Result, ShardId, ensure};
+use halocline_core::{BrickId, Digest, NodeId, Region, Result, ShardId, ensure};
 use halocline_store::{Buffer, Key};
 use tokio::sync::OnceCell;
 
@@ -139,7 +139,6 @@ impl ImportMaker {
             }
         }
         let (entry, size) = draft.finish(key, Vec::new(), memory).await?;
-        account.add(Counter::BrickBytesWritten, size.stored - size.shared);
         Ok(Made::new(entry, size, Origin::New))
     }
 

@@ -135,7 +135,14 @@ impl Maker {
         if let Some(made) = self.context.progress.made(brick, is_there) {
             return Ok(made);
         }
+        let Context { progress, routes, .. } = &*self.context;
+        let is_replica = routes.is_stored_here(shard.index);
+        progress.note_written(shard.index, |written| written.is_replica = is_replica);
         let made = self.make_anew(shard, brick).await?;
+        progress.note_written(shard.index, |written| {
+            written.bricks += 1;
+            written.bytes += made.size.stored - made.size.shared;
+        });
         self.context.progress.note_made(brick, made.clone());
         Ok(made)
     }
