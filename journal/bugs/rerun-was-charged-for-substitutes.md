@@ -12,3 +12,5 @@ The same guess let a job with substitutes pass its quota by two thirds.
 **Tests.** The two in the engine's `coordinator/quota.rs`.
 
 **Cost.** Not timed. Reports have a few more bytes for each shard. `brick_bytes_written` counts one copy.
+
+**Wrong at first.** A stripe's member was counted as a whole copy, which is twice its charge. `test_a_running_job_with_parity_is_counted_as_it_is_charged` shows that.

@@ -44,7 +44,7 @@ pub struct Version {
 
 /// What a quota is charged for bytes that have copies, and for bytes in stripes. Quotas count one
 /// copy, and a stripe takes the place of three.
-pub(crate) fn charge_for(copied: u64, in_stripes: u64) -> u64 {
+pub fn charge_for(copied: u64, in_stripes: u64) -> u64 {
     copied + in_stripes.div_ceil(Stripe::PARITIES as u64 + 1)
 }
 

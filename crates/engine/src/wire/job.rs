@@ -204,7 +204,7 @@ pub struct Written {
     /// Whether the shard was planned for it. Any other node may lack earlier work that the job shares.
     pub is_replica: bool,
     pub bricks: u64,
-    /// What they take, besides what they share with earlier work.
+    /// What a quota charges for them, besides what they share with earlier work.
     pub bytes: u64,
 }
 

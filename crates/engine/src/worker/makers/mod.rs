@@ -12,7 +12,8 @@ mod write;
 
 use std::sync::Arc;
 
-use halocline_core::{BrickId, Digest, Op, Result, ShardId, error};
+use halocline_catalog::charge_for;
+use halocline_core::{BrickId, Digest, Op, Result, ShardId, Stripe, error};
 
 pub use self::{
     copy::{collect_upload, copy_shard},
@@ -135,13 +136,18 @@ impl Maker {
         if let Some(made) = self.context.progress.made(brick, is_there) {
             return Ok(made);
         }
-        let Context { progress, routes, .. } = &*self.context;
+        let Context { progress, routes, stripes, .. } = &*self.context;
         let is_replica = routes.is_stored_here(shard.index);
         progress.note_written(shard.index, |written| written.is_replica = is_replica);
         let made = self.make_anew(shard, brick).await?;
+        let bytes = made.size.stored - made.size.shared;
+        let charge = stripes.of(shard.index).map_or(bytes, |plan| {
+            let members = plan.stripe.members.len() as u64;
+            charge_for(0, bytes + bytes * Stripe::PARITIES as u64 / members)
+        });
         progress.note_written(shard.index, |written| {
             written.bricks += 1;
-            written.bytes += made.size.stored - made.size.shared;
+            written.bytes += charge;
         });
         self.context.progress.note_made(brick, made.clone());
         Ok(made)
