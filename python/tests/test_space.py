@@ -139,21 +139,44 @@ def test_an_upload_is_judged_by_all_its_parts(ann: Client, client: Client, who: 
     assert_same(ann.put(fresh(), cells, DIMS).read(), cells)
 
 
+@pytest.mark.parametrize("steps", [4, 64])
 def test_an_output_far_above_its_estimate_fails_and_is_reused_once_there_is_room(
-    ann: Client, client: Client, who: str
+    cluster: Cluster, ann: Client, client: Client, who: str, steps: int
 ) -> None:
-    flat, noise = client.put(fresh(), 0 * NOISE, DIMS), client.put(fresh(), NOISE, DIMS)
-    client.set_quota(who, NOISE.nbytes // 2)
+    cells = np.random.default_rng(steps).random((steps, 32, 32))
+    flat, noise = client.put(fresh(), 0 * cells, DIMS), client.put(fresh(), cells, DIMS)
+    client.set_quota(who, cells.nbytes // 2)
     # It is expected to compress like the version that it replaces.
     name = (ann[flat.name] + 1).submit(fresh()).result().name
     job = (ann[noise.name] + 1).submit(name)
     with pytest.raises(JobFailed, match="quota"):
         job.result()
     assert ann[name].version == 1
+
+    # The work outlasts a collection of garbage on each node that has it.
+    bait = (noise + 2).submit(fresh())
+    client.delete(bait.result().name, purge=True)
+    until(lambda: not list(cluster.dir.glob(f"node*/shards/{bait.id}.*")))
+    with pytest.raises(Full, match="needs about"):
+        job.resubmit()
     client.set_quota(who, "none")
     again = job.resubmit()
-    assert_same(again.result().read(), NOISE + 1)
-    assert again.stats["chunks_computed"] == 0
+    assert_same(again.result().read(), cells + 1)
+    # It may be stopped at any moment after it has passed the quota, but only by a finished brick.
+    assert again.stats["brick_bytes_written"] < cells.nbytes // 2
+    if steps == 4:
+        assert (again.stats["bricks_total"], again.stats["chunks_computed"]) == (1, 0)
+
+
+def test_a_running_job_with_parity_is_counted_as_it_is_charged(
+    cluster_with_parity: Cluster, who: str
+) -> None:
+    admin = halocline.connect(cluster_with_parity.dir)
+    source = admin.put(fresh(), np.random.default_rng(0).random((512, 64, 64)), DIMS)
+    with join(cluster_with_parity, admin, who) as ann:
+        job = (ann[source.name] + 1).submit(fresh())
+        job.result()
+        assert job.stats["brick_bytes_written"] <= usage_of(ann, who)["bytes"] * 1.05
 
 
 def test_appends_and_reruns_are_charged_what_the_disks_hold(own_cluster: Cluster) -> None:

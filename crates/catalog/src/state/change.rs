@@ -308,7 +308,7 @@ impl Write for Finish {
         let verdict = state.finish(self.job, self.fence, self.outcome, self.stats, wall_ms)?;
         // Only now does its record say how much it wrote.
         if let Verdict::Ended(job) = &verdict {
-            state.trim_kept_work(&job.submission);
+            state.trim_kept_work(job);
         }
         Ok(verdict)
     }

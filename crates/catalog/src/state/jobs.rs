@@ -283,7 +283,7 @@ impl State {
             self.holdings_clock += 1;
         }
         self.file(id);
-        self.trim_kept_work(&job.submission);
+        self.trim_kept_work(&job);
     }
 
     pub(super) fn job_mut(&mut self, id: JobId) -> &mut Job {

@@ -1,22 +1,29 @@
 //! Holding the work that ended jobs keep for reuse within their users' quotas.
 //!
 //! Such work can be made again, so it is not charged. It gives way instead, the oldest first.
+//! The exception is a job that has just failed for lack of room. Its work never fits, and its user
+//! needs time to make room for it.
 
-use halocline_core::{Counter, JobId, Protect};
+use halocline_core::{Counter, ErrorKind, JobId, Protect};
 
 use super::State;
-use crate::{JobState, Submission};
+use crate::{Job, JobState, Submission};
+
+/// The first [rules](super::RULES) under which a job that lacked room keeps its work.
+const SPARED_SINCE_RULES: u32 = 4;
 
 impl State {
     /// Drops a user's oldest kept work until the rest fits in their quota beside their versions.
-    pub(super) fn trim_kept_work(&mut self, ended: &Submission) {
-        let user = &ended.user;
+    pub(super) fn trim_kept_work(&mut self, ended: &Job) {
+        let spared = self.lacked_room(ended).then_some(ended.id);
+        let (ended, user) = (&ended.submission, &ended.submission.user);
         let Some(quota) = self.quota(user).filter(|_| self.rules > 0 && !ended.is_admin) else {
             return;
         };
         let mut held = self.account(user).bytes;
         let theirs = self.reusable.iter().filter(|(id, _)| self.jobs[id].submission.user == *user);
         let mut oldest_first = Vec::from_iter(theirs.map(|(&id, work)| (work.since_ms, id)));
+        oldest_first.retain(|&(_, id)| Some(id) != spared);
         oldest_first.sort_unstable();
         for (_, id) in oldest_first.into_iter().rev() {
             let bytes = self.kept_bytes(id);
@@ -27,6 +34,27 @@ impl State {
                 held += bytes;
             }
         }
+    }
+
+    fn lacked_room(&self, job: &Job) -> bool {
+        matches!(&job.state, JobState::Failed { error, .. } if error.kind == ErrorKind::Full)
+            && self.rules >= SPARED_SINCE_RULES
+    }
+
+    /// What earlier tries at a job wrote before they ran out of room. It would link that unseen, so
+    /// each try could otherwise add as much again.
+    pub(super) fn known_need(&self, job: &Submission) -> u64 {
+        let read = |job: &Submission| Vec::from_iter(job.input.versions().map(|(.., cells)| cells));
+        let is_same = |old: &Submission| {
+            (&old.user, old.precedent_key, old.protect)
+                == (&job.user, job.precedent_key, job.protect)
+                && (job.precedent_key.is_some() || old.output == job.output)
+                && old.program.output == job.program.output
+                && read(old) == read(job)
+        };
+        let tries = self.reusable.keys().map(|id| &self.jobs[id]);
+        let tries = tries.filter(|it| self.lacked_room(it) && is_same(&it.submission));
+        tries.filter_map(|it| it.stats.counts.get(Counter::BrickBytesWritten.name())).sum()
     }
 
     /// About what one copy of a job's kept stages takes.

@@ -78,6 +78,7 @@ impl State {
             let most = if is_unnamed(&job.output) { with_slack(quota) } else { quota };
             let (used, reserved) = (self.account(&job.user).bytes, self.reserved_by(&job.user));
             let left = most.saturating_sub(used.saturating_add(reserved));
+            let bytes = bytes.max(self.known_need(job));
             if bytes > left || left == 0 {
                 let [bytes, left, quota, used, reserved] =
                     [bytes, left, quota, used, reserved].map(ByteSize);

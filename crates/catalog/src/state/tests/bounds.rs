@@ -122,6 +122,25 @@ fn kept_work_gives_way_to_the_quota_the_oldest_first() {
 }
 
 #[test]
+fn a_job_that_lacked_room_keeps_its_work_and_is_not_tried_again_without_room() {
+    let mut state = State::with_users();
+    let source = state.create("a", &[[1, 2, 3]]);
+    state.set_quota("ann".into(), Some(Some(2400))).unwrap();
+    let job = state.start(derivation("first", &source, "b")).unwrap();
+    let error = halocline_core::error!(Full, "no room");
+    let outcome = Outcome::Fail { error, unfinished: Vec::new() };
+    let counts = [("bytes_written".into(), 9000), ("brick_bytes_written".into(), 3000)].into();
+    let stats = Stats { counts, ..Stats::default() };
+    state.run(change::Finish { job: job.id, fence: job.fence, outcome, stats }).unwrap();
+    assert!(state.reusable.contains_key(&job.id));
+    assert_eq!(kind(state.start(derivation("second", &source, "b"))), Some(Full));
+
+    let other = state.start(derivation("other", &source, "c")).unwrap();
+    state.run(change::Cancel { job: other.id, user: user("ann") }).unwrap();
+    assert!(!state.reusable.contains_key(&job.id));
+}
+
+#[test]
 fn a_source_that_is_unused_or_small_does_not_free_an_output_from_the_policy() {
     let mut state = State::with_users();
     let [own, other] = ["own", "other"].map(|name| state.create(name, &[[1, 2, 3]]));
