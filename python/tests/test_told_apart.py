@@ -1,6 +1,7 @@
 """An import takes the files that were named, in their order, and joins nothing that differs."""
 
 import os
+import subprocess
 from collections.abc import Iterator
 from fractions import Fraction
 from pathlib import Path
@@ -376,3 +377,38 @@ def test_the_dates_of_stations_do_not_hide_those_of_steps(site: Importer) -> Non
     name = site.load(path, "--variable", "sst").name
     again = site.refusal(path, "--variable", "sst", "--append-dim", "obs", name=name)
     assert "it already has" in again
+
+
+def test_junk_after_other_units_does_not_hide_latin1(site: Importer) -> None:
+    file = xr.Dataset({"first": ((), 1, {"units": "@@@"})}).merge(day(0, units="#####"))
+    (path,) = saved(site, file)
+    file.to_netcdf(path, format="NETCDF3_CLASSIC", engine="netcdf4")
+    path.write_bytes(path.read_bytes().replace(b"@@@", b"m\0\xff").replace(b"#####", b"mg/m\xb2"))
+    assert site.load(path, "--variable", "sst").attrs["units"] == "mg/m²"
+
+
+def test_a_replaced_store_keeps_its_permissions_throughout(site: Importer, tmp_path: Path) -> None:
+    name, store = site.load(*saved(site, day(0))).name, tmp_path / "a.zarr"
+    modes = []
+    for mask in 0o027, 0o077:
+        earlier = os.umask(mask)
+        try:
+            site.cluster.run("export", name, store, "--overwrite")
+        finally:
+            os.umask(earlier)
+        modes.append({it: it.stat().st_mode for it in store.rglob("*")})
+    assert modes[0] == modes[1]
+
+
+def test_an_export_over_a_protected_store_leaves_nothing(site: Importer, tmp_path: Path) -> None:
+    name, store = site.load(*saved(site, day(0))).name, tmp_path / "a.zarr"
+    site.cluster.run("export", name, store)
+    store.chmod(0o555)
+    # Root may write anywhere, unless it gives up that power.
+    as_user = ["setpriv", "--bounding-set=-dac_override"] * (os.geteuid() == 0)
+    command = [os.environ.get("HALOCLINE_BIN", "halocline"), "--cluster", str(site.cluster.dir)]
+    done = subprocess.run(
+        [*as_user, *command, "export", name, store, "--overwrite"], capture_output=True, check=False
+    )
+    assert b"Permission denied" in done.stderr
+    assert list(tmp_path.iterdir()) == [store]

@@ -105,14 +105,14 @@ fn restore_units(header: &[u8], root: &NcGroup, variables: &mut [Variable]) {
     static UNITS: LazyLock<Regex> = LazyLock::new(|| {
         Regex::new(r"(?-u)\x05units\x00{6}\x02\x00{3,7}[^\x00]([^\x00]*)").expect("it is valid")
     });
-    let mut stored = UNITS.captures_iter(header);
+    let mut stored = Vec::from_iter(UNITS.captures_iter(header));
     let mut global = netcdf::attrs(&root.attributes);
     for attrs in [&mut global].into_iter().chain(variables.iter_mut().map(|it| &mut it.attrs)) {
         if let Some(Value::String(units)) = attrs.get_mut("units")
             && units.contains(char::REPLACEMENT_CHARACTER)
-            && let Some(found) = stored.find(|it| String::from_utf8_lossy(&it[1]) == *units)
+            && let Some(at) = stored.iter().position(|it| String::from_utf8_lossy(&it[1]) == *units)
         {
-            *units = text::units(&found[1]).into();
+            *units = text::units(&stored.remove(at)[1]).into();
         }
     }
 }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use halocline_core::{Error, Result, ensure, error};
-use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::fs::{Access, CWD, RenameFlags, access, renameat_with};
 use tempfile::{TempDir, TempPath};
 
 use super::permissions::keep_permissions;
@@ -123,6 +123,10 @@ fn is_replacing(path: &Path, kind: &Kind, overwrite: bool) -> Result<bool> {
     let (shown, name, is_own) = (path.display(), kind.name, (kind.is_at)(path));
     ensure!(is_own, Conflict, "{shown} exists and is not a {name}; choose another path");
     ensure!(overwrite, Conflict, "{shown} exists; choose another path, or pass --overwrite");
+    // Such a folder cannot be swapped, and its like could not be removed.
+    if path.is_dir() {
+        access(path, Access::WRITE_OK).map_err(|cause| failed(path, &cause.into()))?;
+    }
     Ok(true)
 }
 

@@ -1,7 +1,7 @@
 //! Keeping a replaced export as private as it was.
 
 use std::{
-    fs::{File, Permissions},
+    fs::{self, File, Permissions},
     io,
     os::unix::fs::{MetadataExt, PermissionsExt, fchown},
     path::Path,
@@ -19,8 +19,35 @@ const ACCESS_LIST: &str = "system.posix_acl_access";
 const LIST_BYTES: usize = 64 << 10;
 const GROUP_BITS: u32 = 0o070;
 
-/// Gives `new` the owner, group, access list and mode of `old`, if that exists.
+/// Gives `new` the permissions of `old`, if that exists. In a store, each folder gets those of the
+/// old store, and each file those of a file at its top.
 pub fn keep_permissions(old: &Path, new: &Path) -> io::Result<()> {
+    if old.is_dir() && new.is_dir() {
+        let top = fs::read_dir(old)?.map(|it| Ok(it?.path())).collect::<io::Result<Vec<_>>>()?;
+        if let Some(file) = top.iter().filter(|it| it.is_file()).min() {
+            copy_within(new, old, file)?;
+        }
+    }
+    copy(old, new)
+}
+
+fn copy_within(new: &Path, folder: &Path, file: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(new)? {
+        let path = entry?.path();
+        if path.is_dir() {
+            copy_within(&path, folder, file)?;
+        }
+        let like = if path.is_dir() { folder } else { file };
+        let [own, due] = [path.metadata()?, like.metadata()?].map(|it| (it.mode(), it.gid()));
+        if own != due {
+            copy(like, &path)?;
+        }
+    }
+    Ok(())
+}
+
+/// Copies the owner, group, access list and mode.
+fn copy(old: &Path, new: &Path) -> io::Result<()> {
     let Some(due) = if_there(old.metadata())? else { return Ok(()) };
     let file = File::open(new)?;
     // Only root may give a file away, and others may choose only among their own groups.
