@@ -11,7 +11,7 @@ from ._files import SURVEY_SECONDS, urls
 from ._records import is_mapping, write_dataset
 from ._session import Json, route
 from .dataset import Dataset
-from .errors import Invalid
+from .errors import Invalid, NotFound
 
 if TYPE_CHECKING:
     import xarray as xr
@@ -54,11 +54,9 @@ def put_dataset(client: Client, name: str, dataset: xr.Dataset, options: Json) -
         given = options | {"chunks": chunks} | ({} if is_keyed else {"key": None})
         given["assume_same"] = options["assume_same"] and own not in bounds
         writes[own] = array, given
-    if dim and (fixed := [it for it in dataset if it not in names]):
-        stored = client.dataset(name).to_xarray().variables
-        _warn_unread(
-            [k for k in fixed if k not in stored or not stored[k].equals(dataset[k].variable)]
-        )
+    if dim:
+        fixed = (dataset[it] for it in dataset if it not in names)
+        _warn_unread([it.name for it in fixed if not _is_stored(client, name, it)])
     scalars = [encode_coord(str(k), it.variable) for k, it in dataset.items() if not it.ndim]
     labels = {"attrs": plain(dataset.attrs), "coords": scalars}
 
@@ -122,6 +120,20 @@ def import_dataset(
             stacklevel=3,
         )
     return stored
+
+
+def _is_stored(client: Client, name: str, fixed: xr.DataArray) -> bool:
+    """Whether a dataset has this variable as it is. The others may be out of step, or removed."""
+    from ._dated_cells import decoded  # noqa: PLC0415 - xarray is slow to import.
+
+    own = str(fixed.name)
+    try:
+        array = client._open(f"{name}.{own}" if fixed.ndim else name, None)
+    except NotFound:
+        return False
+    if fixed.ndim:
+        return bool(decoded(array, own, array.to_xarray().variable).equals(fixed.variable))
+    return own in array.coords and bool(array.coords[own].variable.equals(fixed.variable))
 
 
 def _warn_unread(names: Sequence[object]) -> None:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 import os
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -12,6 +13,7 @@ from . import _graph
 from ._export import export_here
 from ._frozen import frozen
 from ._indexing import Indexers
+from ._native import library
 from ._records import is_mapping, write_dataset
 from ._session import Json, Session, request_id, route
 from ._space import Ttl, ttl_text
@@ -238,13 +240,14 @@ class Dataset(Strict, Mapping[str, Plan]):
 
 def _check_units(parts: Iterable[xr.Dataset]) -> None:
     """Refuses coordinates that xarray would merge by their numbers alone."""
-    seen: dict[object, str] = {}
+    seen: dict[object, Json] = {}
     for name, coord in (it for part in parts for it in part.coords.items()):
-        units = str(coord.attrs.get("units", ""))
-        if units and seen.setdefault(name, units) != units:
-            raise Invalid(
-                f"the variables' labels differ: {name} is in {seen[name]!r} and in {units!r}"
-            )
+        own = {k: str(coord.attrs[k]) for k in ("units", "calendar", "positive") if k in coord.attrs}
+        try:
+            library().check_scale(json.dumps([own, seen.get(name, own)]).encode())
+        except Invalid as cause:
+            raise Invalid(f"the variables' labels differ: for {name}, one's {cause}") from None
+        seen[name] = own | seen.get(name, {})
 
 
 def _pinned(session: Session, plans: Iterable[Plan]) -> list[Json]:

@@ -229,3 +229,73 @@ def test_the_ttl_of_an_append_is_the_whole_datasets(client: Client) -> None:
         assert (
             client._session.call("GET", f"/v1/arrays/{array}/usage")["expires_in_seconds"] is None
         )
+
+
+def test_an_undo_keeps_steps_that_were_appended_to_each_variable(client: Client) -> None:
+    client.put(name := fresh(), rows(0))
+    for own in "uv":
+        client.put(f"{name}.{own}", rows(1)[own], append_dim="obs")
+    client.put(name, rows(9), overwrite=True)
+    client.restore(name)
+    assert cells(client, name) == {"u": [0, 1], "v": [0, 1]}
+    assert cells(client, f"{name}@1") == {"u": [0], "v": [0]}
+
+
+def test_an_append_to_one_variable_does_not_shift_the_rows_of_a_rival(
+    client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client.put(name := fresh(), rows(0))
+    after_first(monkeypatch, "result", lambda: client.put(f"{name}.v", rows(1).v, append_dim="obs"))
+    with pytest.raises(Invalid, match="u has only 1"):
+        client.put(name, rows(2), append_dim="obs")
+    assert cells(client, name) == {"u": [0], "v": [0, 1]}
+
+
+def test_an_append_passes_over_a_fixed_variable_that_was_removed(client: Client) -> None:
+    fixed = {"mask": ("x", [1]), "gain": 2.5}
+    client.put(name := fresh(), rows(0).assign(fixed))
+    client.delete(f"{name}.mask")
+    with pytest.warns(match="^mask do not lie"):
+        client.put(name, rows(1).assign(fixed), append_dim="obs")
+    with pytest.raises(halocline.NotFound, match="restore or store it"):
+        client.dataset(name)
+    client.restore(f"{name}.mask")
+    assert cells(client, name) == {"u": [0, 1], "v": [0, 1], "mask": [1]}
+
+
+def test_a_variable_catches_up_beside_a_fixed_one(client: Client) -> None:
+    client.put(name := fresh(), rows(0).assign(mask=("x", [1])))
+    client.put(f"{name}.u", rows(1).u, append_dim="obs")
+    client.put(name, rows(1, names="v").assign(mask=("x", [1])), append_dim="obs")
+    assert cells(client, name) == {"u": [0, 1], "v": [0, 1], "mask": [1]}
+
+
+def test_variables_may_spell_a_coordinates_unit_differently(client: Client) -> None:
+    def stored(units: str) -> halocline.Array:
+        return client.put(fresh(), xr.DataArray([1.0], {"z": ("z", [5.0], {"units": units})}))
+
+    both = halocline.Dataset({"u": stored("m"), "v": stored("metres")})
+    assert both.compute().z.values.tolist() == [5]
+
+
+@pytest.mark.parametrize("reader", ["", "file://"])
+@pytest.mark.parametrize("target", ["{} --dataset", "{}.u --variable=u"])
+def test_an_append_that_has_ended_is_repeated_only_on_purpose(
+    site: Cluster, client: Client, folder: Path, reader: str, target: str
+) -> None:
+    """A command that is killed as it exits leaves just what one that succeeds does."""
+    client.put(name := fresh(), rows(0))
+    rows(1).to_netcdf(path := folder / f"{name}.nc")
+    command = ["import", f"{reader}{path}", *target.format(name).split(), "--append-dim=obs"]
+    site.run(*command)
+    client.put(name, rows(2), append_dim="obs")
+    assert "once more" in site.run(*command, check=False).stderr
+    assert cells(client, name)["u"] == [0, 1, 2]
+    site.run(*command)
+    # A new file of the same name is no repeat, and nor is one whose steps have been undone.
+    rows(3, 4).to_netcdf(folder / "new")
+    (folder / "new").rename(path)
+    site.run(*command)
+    client.restore(command[2])
+    site.run(*command)
+    assert cells(client, name)["u"] == [0, 1, 2, 1, 3, 4]

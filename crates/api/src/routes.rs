@@ -113,6 +113,7 @@ pub fn router(api: Api) -> Router {
         .routes(routes!(jobs::cancel))
         .routes(routes!(contents::contents))
         .routes(routes!(contents::check_contents))
+        .routes(routes!(contents::state_of_files))
         .routes(routes!(datasets::open_dataset, datasets::publish))
         .routes(routes!(datasets::end_batch))
         .routes(routes!(files::import))

@@ -13,7 +13,7 @@ use crate::{
     edit::{TRIES, make_room},
     model::{
         ArrayInfo, Contents, ContentsCheck, ContentsRequest, DatasetVersions, EndedBatch,
-        NewUpload, Publish,
+        FilesRequest, FilesState, NewUpload, Origin, Publish,
     },
     request_id,
 };
@@ -59,20 +59,55 @@ impl Client {
         self.bytes(Call::post(&["contents", "check"]).json(request).long()).await.map(drop)
     }
 
+    /// A hash of the state of such files.
+    pub async fn state_of_files(&self, request: &FilesRequest) -> Result<String> {
+        let call = Call::post(&["contents", "state"]).json(request).long();
+        Ok(self.json::<FilesState>(call).await?.state)
+    }
+
     /// A dataset as it is now, or as the write with this number published it.
     pub async fn dataset(&self, name: &str, version: Option<u64>) -> Result<Dataset> {
+        let (found, removed) = self.rest_of_dataset(name, version).await?;
+        removed.first().map_or(Ok(found), |variable| Err(dataset::lacks(name, variable)))
+    }
+
+    /// The same without the variables that have been removed, and their names.
+    async fn rest_of_dataset(
+        &self,
+        name: &str,
+        version: Option<u64>,
+    ) -> Result<(Dataset, Vec<String>)> {
+        for _ in 1..TRIES {
+            match self.look_at_dataset(name, version).await {
+                // What was current a moment ago has been replaced and pruned.
+                Err(cause) if cause.kind == ErrorKind::Gone && version.is_none() => {}
+                found => return found,
+            }
+        }
+        self.look_at_dataset(name, version).await
+    }
+
+    async fn look_at_dataset(
+        &self,
+        name: &str,
+        version: Option<u64>,
+    ) -> Result<(Dataset, Vec<String>)> {
         check_name(name)?;
         let call = Call::get(&["datasets", name]).query_some("version", version);
         let found: DatasetVersions = self.json(call).await?;
         let mut labels = self.labels(&self.array(name, Some(found.record)).await?).await?;
         let names = dataset::variables(&labels).unwrap_or_default().to_vec();
         labels.coords.retain(|it| it.dims.is_empty());
-        let mut variables = Vec::new();
+        let (mut variables, mut removed) = (Vec::new(), Vec::new());
         for (own, version) in names.into_iter().zip(found.variables) {
-            let array = self.array(&array_name(name, &own), Some(version)).await?;
+            if version.is_none() {
+                removed.push(own);
+                continue;
+            }
+            let array = self.array(&array_name(name, &own), version).await?;
             variables.push((own, array));
         }
-        Ok(Dataset { version: found.record, variables, labels })
+        Ok((Dataset { version: found.record, variables, labels }, removed))
     }
 
     /// Makes all of a write current at once, and starts it again if another writer gets in first.
@@ -114,7 +149,11 @@ impl Client {
 
     /// The stored dataset, unless the append has another grid mapping or would put it out of step.
     async fn to_append_to(&self, write: &DatasetWrite, dim: &str) -> Result<Dataset> {
-        let (name, stored) = (&write.name, self.dataset(&write.name, None).await?);
+        let name = &write.name;
+        let (stored, removed) = self.rest_of_dataset(name, None).await?;
+        if let Some(variable) = removed.iter().find(|it| write.variables.contains(it)) {
+            return Err(dataset::lacks(name, variable));
+        }
         if !write.assume_same {
             let [own, due] = [&write.labels, &stored.labels]
                 .map(|it| halocline_formats::Mappings::of(it.coords.iter().map(|it| &it.attrs)));
@@ -207,6 +246,18 @@ impl Client {
                 (None, written, write.labels.clone())
             }
             Basis::Stored(Dataset { version, variables, labels }) => {
+                // The lengths were compared in these versions, and a draft may rest on a later one.
+                for (own, old) in &variables {
+                    let made_by = written.iter().find(|it| it.0 == *own).map(|it| &it.1.made_by);
+                    if let Some(&Origin::Edit { version, .. }) = made_by {
+                        ensure!(
+                            version == old.version,
+                            Conflict,
+                            "{} was changed during the append",
+                            old.name
+                        );
+                    }
+                }
                 let newest = |old: (String, ArrayInfo)| {
                     written.iter().find(|it| it.0 == old.0).cloned().unwrap_or(old)
                 };
@@ -224,7 +275,7 @@ impl Client {
         let made: DatasetVersions =
             self.json(Call::post(&["datasets", &write.name]).json(&request)).await?;
         for ((own, array), version) in variables.iter_mut().zip(made.variables) {
-            if write.variables.contains(own) {
+            if let Some(version) = version.filter(|_| write.variables.contains(own)) {
                 (array.name, array.version) = (array_name(&write.name, own), version);
             }
         }

@@ -4,7 +4,7 @@
 //! its attributes are the global ones, and its scalar coordinates are the scalar variables. Its cells
 //! mean nothing.
 
-use crate::{CoordValues, Labels, Result, ensure};
+use crate::{CoordValues, Error, Labels, Result, ensure, error};
 
 /// The dimension of a record.
 pub const VARIABLES: &str = "halocline:variables";
@@ -25,6 +25,16 @@ pub fn variables(labels: &Labels) -> Option<&[String]> {
         CoordValues::Text(names) => Some(names),
         CoordValues::Numbers(..) => None,
     }
+}
+
+/// Says that a dataset is not whole.
+pub fn lacks(dataset: &str, variable: &str) -> Error {
+    let array = array_name(dataset, variable);
+    error!(
+        NotFound,
+        "there is no array named {array:?}, which the dataset {dataset} lists; restore or store it, \
+         or use each other {dataset}.VARIABLE by itself"
+    )
 }
 
 /// Refuses a record where cells are wanted.

@@ -49,13 +49,23 @@ impl Gateway {
         sources: &[String],
         wanted: Wanted,
     ) -> Result<Contents> {
-        let paths = self.find(engine, user, sources).await?;
-        let first = paths.first().cloned().unwrap_or_default();
-        let (all, variables) = (paths.clone(), wanted.variables.clone());
-        let states =
-            self.search(&first, move |files| Contents::states(files, &all, &variables)).await?;
+        let (paths, states) = self.states(engine, user, sources, wanted.variables.clone()).await?;
         let own = self.read_contents(paths.clone(), states.clone(), wanted.clone());
         self.confirm(Check::Contents { paths, states, wanted }, own).await
+    }
+
+    /// The files that some sources name, and a hash of the state of each.
+    pub async fn states(
+        &self,
+        engine: &Engine,
+        user: &str,
+        sources: &[String],
+        variables: Vec<String>,
+    ) -> Result<(Vec<PathBuf>, Vec<String>)> {
+        let paths = self.find(engine, user, sources).await?;
+        let (first, all) = (paths.first().cloned().unwrap_or_default(), paths.clone());
+        let states = self.search(&first, move |files| Contents::states(files, &all, &variables));
+        Ok((paths, states.await?))
     }
 
     /// The contents of files that are still in these states, and their hash.

@@ -30,7 +30,8 @@ pub use cluster::{
 };
 pub use datasets::{DatasetVersions, EndedBatch, Publish};
 pub use files::{
-    Contents, ContentsCheck, ContentsRequest, Export, FileVariable, NewExport, NewImport,
+    Contents, ContentsCheck, ContentsRequest, Export, FileVariable, FilesRequest, FilesState,
+    NewExport, NewImport,
 };
 pub use hardware::{DiskTest, NodeTiming, NodeUsage};
 pub use inspect::{Bricks, Explanation, NodeTime, Span};

@@ -8,7 +8,8 @@ mod runtime;
 use std::{mem::ManuallyDrop, path::PathBuf, process, sync::Arc, time::Duration};
 
 use halocline_client::{Dataset, DatasetWrite, Destination, ExportFormat, retry_conflicts};
-use halocline_core::{Canvas, Packing, Region, Result, Step, ensure, error};
+use halocline_core::{Attrs, Canvas, Packing, Region, Result, Step, ensure, error};
+use halocline_formats::Meaning;
 use halocline_protocol::{
     Tiler,
     model::{ArrayInfo, Job, Labels, Part, Ranges},
@@ -21,7 +22,7 @@ use runtime::{exception, run};
 #[pymodule]
 mod _rust {
     #[pymodule_export]
-    use super::{Client, until_unmoved};
+    use super::{Client, check_scale, until_unmoved};
 }
 
 /// One process's connections to one cluster. Many threads may use it at a time.
@@ -221,6 +222,13 @@ impl Client {
 fn until_unmoved(py: Python<'_>, write: Py<PyAny>) -> PyResult<String> {
     let attempt = || async { parse::<Job>(call_back(&write)?.as_bytes()).map_err(exception) };
     Ok(record(&run(py, retry_conflicts(attempt))?))
+}
+
+/// Refuses two sets of attributes under which the same numbers mean different things.
+#[pyfunction]
+fn check_scale(both: &[u8]) -> PyResult<()> {
+    let [own, due] = parse::<[Attrs; 2]>(both).map_err(exception)?.map(|it| Meaning::of(None, &it));
+    own.check_scale(&due).map_err(exception)
 }
 
 /// The function calls the client in its turn, which may not happen inside a future.

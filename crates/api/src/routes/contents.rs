@@ -9,7 +9,7 @@ use crate::{
     Api,
     extract::{LARGE_JSON, Payload},
     failure::Reply,
-    model::{Contents, ContentsCheck, ContentsRequest, FileVariable},
+    model::{Contents, ContentsCheck, ContentsRequest, FileVariable, FilesRequest, FilesState},
 };
 
 /// Lists the variables of the first of some files, so that each can be imported.
@@ -38,6 +38,20 @@ pub async fn check_contents(
     files.iter().try_for_each(|file| check_url(&file.to_string_lossy()))?;
     api.gateway.check_states(files, variables, states).await?;
     Ok(Json(serde_json::json!({})))
+}
+
+/// Gives a hash of the state of some files, by which a client can tell that they have changed.
+#[utoipa::path(post, path = "/v1/contents/state", request_body = FilesRequest,
+    responses((status = OK, body = FilesState)))]
+pub async fn state_of_files(
+    State(api): State<Api>,
+    Extension(user): Extension<User>,
+    Payload(FilesRequest { sources, variables }, room): Payload<FilesRequest, LARGE_JSON>,
+) -> Reply<Json<FilesState>> {
+    drop(room);
+    sources.iter().try_for_each(|source| check_url(source))?;
+    let found = api.gateway.states(&api.engine, &user.name, &sources, variables).await?;
+    Ok(Json(FilesState { state: halocline_core::Digest::of_value(&found).to_string() }))
 }
 
 /// What a request asks of files, wherever they are read.

@@ -82,6 +82,7 @@ pub async fn with_variables(api: &Api, version: Version) -> Result<Vec<Version>>
         let is_current = catalog.usage_of(&name).await?.current == Some(number);
         let (variables, found) = catalog.dataset(&name, (!is_current).then_some(number)).await?;
         for (variable, number) in variables.iter().zip(found.variables) {
+            let number = number.ok_or_else(|| dataset::lacks(&name, variable))?;
             all.push(catalog.open(&dataset::array_name(&name, variable), Some(number)).await?);
         }
     }

@@ -1,6 +1,6 @@
 //! Aiming new cells at an array that exists.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use halocline_catalog::Version;
 use halocline_core::{
@@ -10,7 +10,7 @@ use halocline_engine::{Edit, Work};
 use halocline_formats::{Appended, ExportedGrid, Labelled, LaterMeanings, Meaning};
 use serde::{Deserialize, Serialize};
 
-use super::witness::{Pin, Task};
+use super::witness::{Pin, Task, resting_on};
 use crate::{
     Api, blocking,
     model::{Origin, Where},
@@ -31,13 +31,15 @@ pub struct Aim {
     pub overwrite: bool,
 }
 
-/// The version that an append or a region write starts from.
-pub async fn base(api: &Api, name: &str) -> Result<Version> {
+/// The version that an append or a region write starts from, and its stored labels.
+pub async fn base(api: &Api, name: &str) -> Result<(Version, Arc<Labels>)> {
     let base = api.catalog().open(name, None).await.map_err(|cause| match cause.kind {
         ErrorKind::NotFound => error!(NotFound, "{cause}; store its first part as a new array"),
         _ => cause,
     })?;
-    halocline_core::dataset::check_has_cells(name, &base.schema.dims).map(|()| base)
+    halocline_core::dataset::check_has_cells(name, &base.schema.dims)?;
+    let stored = resting_on(api, &[Pin::of(&base)], api.catalog().labels(&base.labels)).await?;
+    Ok((base, stored))
 }
 
 /// What a version remembers of its sources without showing it.
@@ -107,7 +109,7 @@ pub async fn aim(
         Invalid,
         "overwrite replaces a whole array; leave it out of an append or a region write"
     );
-    let base = base(api, name).await?;
+    let (base, _) = base(api, name).await?;
     let indices = match region {
         Some(Where::Indices(given)) => given,
         _ => BTreeMap::new(),
@@ -115,7 +117,8 @@ pub async fn aim(
     let addition = Addition { sent, sent_labels, append_dim, indices, variable, assume_same, key };
     let task = Task::Edit { base: Pin::of(&base), addition: Box::new(addition.clone()) };
     let Fitted { schema, labels, written } =
-        task.confirm(api, addition.fit(api, base.clone())).await?;
+        resting_on(api, &[Pin::of(&base)], task.confirm(api, addition.fit(api, base.clone())))
+            .await?;
     let ranges = (&written.minus(&schema.region.start())).into();
     let origin = Origin::Edit { version: base.number, ranges };
     Ok((origin, Work::Edit(Box::new(Edit { op, base, written, schema, labels }))))

@@ -78,8 +78,7 @@ async fn prepare(api: &Api, user: &User, request: NewImport) -> Result<(Origin, 
     let (dim, key) = (concat_dim.or_else(|| append_dim.clone()), request.key.map(Key::given));
     let (mut onto, mut keys) = (None, Keys::default());
     if append_dim.is_some() || region.is_some() {
-        let base = edit::base(api, &output).await?;
-        let stored = api.catalog().labels(&base.labels).await?;
+        let (base, stored) = edit::base(api, &output).await?;
         (onto, keys) = (Some(base.schema.dtype), Keys::read(&edit::records(&base, &stored)?));
     }
     let question = Question {

@@ -105,7 +105,9 @@ pub async fn prepare(api: &Api, user: &str, plan: &Plan, json: Bytes) -> Result<
             outcome => return outcome,
         }
     }
-    confirmed(open(api, plan).await?).await
+    let opened = open(api, plan).await?;
+    let pins = Vec::from_iter(opened.iter().map(Pin::of));
+    super::witness::resting_on(api, &pins, confirmed(opened)).await
 }
 
 /// A version for each that is [`asked`] for.

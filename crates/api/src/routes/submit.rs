@@ -16,7 +16,7 @@ use super::{
     jobs::Wait,
     plans::{PLAN_JSON, Prepared, check_sender, prepare},
     space::ttl_if_given,
-    witness::{Task, hash_as_json},
+    witness::{Pin, Task, hash_as_json, resting_on},
 };
 use crate::{
     Api, blocking,
@@ -79,11 +79,12 @@ impl Order {
         let description =
             history::description(api.catalog(), origin, work.sources(), &output).await?;
         let batch = batch.map(|it| super::datasets::batch_of(&user, &it));
+        let pins = Vec::from_iter(work.sources().iter().map(Pin::of));
         let request = Request {
             batch,
-            request_id,
+            request_id: request_id.clone(),
             body,
-            user,
+            user: user.clone(),
             is_admin,
             output,
             description,
@@ -94,7 +95,10 @@ impl Order {
             overwrite,
             work,
         };
-        api.engine.coordinator().submit(request).await
+        match resting_on(api, &pins, api.engine.coordinator().record(request)).await {
+            Err(error) => api.engine.coordinator().refuse(&user, &request_id, error).await,
+            job => job,
+        }
     }
 }
 

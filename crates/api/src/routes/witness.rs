@@ -108,6 +108,26 @@ impl Pin {
     }
 }
 
+/// Does work on versions that have just been opened. If one is pruned meanwhile, the error is a passing
+/// one: the request's next try opens the current version, or is refused if it names the pruned one.
+pub async fn resting_on<T>(
+    api: &Api,
+    pins: &[Pin],
+    work: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let outcome = work.await;
+    if outcome.as_ref().is_err_and(|cause| cause.kind == halocline_core::ErrorKind::Gone) {
+        for Pin { name, number } in pins {
+            ensure!(
+                api.catalog().open(name, Some(*number)).await.is_ok(),
+                Unavailable,
+                "{name}@{number} was dropped just as the job was planned; try again"
+            );
+        }
+    }
+    outcome
+}
+
 /// The hash of a value that only JSON can hold.
 pub fn hash_as_json(value: &impl Serialize) -> Digest {
     Digest::of(&serde_json::to_vec(value).expect("plain data always serialises"))

@@ -27,6 +27,6 @@ pub struct Publication {
 pub struct DatasetVersions {
     /// Its record's.
     pub record: u64,
-    /// Each variable's, in the order in which they were named.
-    pub variables: Vec<u64>,
+    /// Each variable's, in the order in which they were named. One that has been removed has none.
+    pub variables: Vec<Option<u64>>,
 }

@@ -1,15 +1,16 @@
 //! What users do to names without a job: removing, restoring and pruning.
 
-use std::{cmp::Reverse, sync::Arc};
+use std::cmp::Reverse;
 
 use halocline_core::{Digest, JobId, Result, ensure, error};
 
 use super::{
     State,
-    names::{Entry, Name, missing},
+    names::{Name, missing},
     owners::check_admin,
+    undo::Terms,
 };
-use crate::{Act, Acted, Pruned, PrunedName, Pruning, Scope, Ttl, User, Version};
+use crate::{Act, Acted, Pruned, PrunedName, Pruning, Scope, User};
 
 /// The names that the answer to a pruning lists.
 const LISTED: usize = 100;
@@ -48,7 +49,7 @@ impl State {
             Act::Remove { name, purge } => self.remove(user, &name, purge, wall_ms)?,
             Act::Restore { name, number, ttl, spares_archive } => {
                 let version =
-                    self.restore_whole(user, &name, number, ttl, spares_archive, wall_ms)?;
+                    self.restore(&name, number, Terms { user, ttl, spares_archive, wall_ms })?;
                 return Ok(Acted::Restored(Box::new(version)));
             }
             Act::Publish(it) => {
@@ -114,60 +115,6 @@ impl State {
             self.holdings_clock += dropped.count() as u64;
         }
         Ok(())
-    }
-
-    /// Makes an old version current again. No data moves, because the new version refers to the old
-    /// one's shards, which are still being kept and repaired.
-    pub(super) fn restore(
-        &mut self,
-        user: &User,
-        name: &str,
-        number: Option<u64>,
-        ttl: Option<Ttl>,
-        spares_archive: bool,
-        wall_ms: u64,
-    ) -> Result<Version> {
-        self.check_owner(user, name)?;
-        let mut newest_first =
-            self.names.get(name).ok_or_else(|| missing(name))?.readable.iter().rev();
-        let latest = newest_first.find(|(_, entry)| entry.superseded_ms.is_some());
-        let number = number.or(latest.map(|(&number, _)| number)).ok_or_else(|| {
-            error!(Gone, "{name:?} has no replaced or removed version that is still kept")
-        })?;
-        let old = self.entry(name, Some(number))?;
-        ensure!(old.superseded_ms.is_some(), Conflict, "{name}@{number} is current already");
-        if spares_archive {
-            self.check_restore(self.record(old))?;
-        }
-        let is_computed = self.is_under_policy(old);
-        self.check_ttl(user, ttl, is_computed)?;
-        let version = Version {
-            number: self.next_number(name),
-            user: user.name.clone(),
-            created_ms: wall_ms,
-            restored_from: Some(number),
-            ..self.record(old).clone()
-        };
-        let entry = self.entry_on_old_cells(&version, old.is_computed);
-        let deadline = self.deadline(user, name, ttl, is_computed);
-        self.publish(&version, entry, deadline);
-        Ok(version)
-    }
-
-    /// The entry of a new version that has the cells of a readable one.
-    pub(super) fn entry_on_old_cells(&mut self, version: &Version, is_computed: bool) -> Entry {
-        let (Version { name, cells, .. }, restored) = (version, Some(Arc::new(version.clone())));
-        let charge = self.with_rims(version.charge(), &version.layout, is_computed);
-        let entry = Entry { cells: *cells, restored, charge, is_computed, superseded_ms: None };
-
-        // These cells are already charged to the last version that has them, and to the later
-        // versions that share their bricks. That charge moves to the new version.
-        let last = *self.versions[&entry.cells].numbers.last().expect("the version is readable");
-        self.amend(name, |name| {
-            let later = Vec::from_iter(name.readable.range(last..).map(|(&number, _)| number));
-            later.into_iter().fold(charge, |left, number| name.discharge(number, left));
-        });
-        entry
     }
 
     fn prune(&mut self, user: &User, pruning: &Pruning) -> Result<Pruned> {

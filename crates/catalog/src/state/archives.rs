@@ -25,8 +25,8 @@ impl State {
         let is_edit = matches!(submission.input, Input::Edit { .. });
         // Jobs are numbered as they are submitted, and an upload may commit long after that.
         let is_later = matches!(overwrite, Overwrite::UpTo(first)
-            if current.cells.job != first && current.restored_from.is_none()
-                && self.names[&current.name].current_since >= Some(first));
+            if current.cells.job != first
+                && self.versions[&current.cells].written_after >= Some(first));
         if is_edit || overwrite.covers(current) && !is_later || !current.is_archive() {
             return Ok(());
         }

@@ -206,7 +206,13 @@ impl State {
             self.grow_latecomers(id);
         }
         self.labels.hold(&version.labels);
-        let stored = Stored { version: version.clone(), shards, stripes, numbers: BTreeSet::new() };
+        let stored = Stored {
+            version: version.clone(),
+            shards,
+            stripes,
+            numbers: BTreeSet::new(),
+            written_after: None,
+        };
         let replaced = self.versions.insert(cells, Arc::new(stored));
         assert!(replaced.is_none(), "job {id} committed twice");
         self.note_precedent(cells);

@@ -1,21 +1,31 @@
-//! Publishing, opening and restoring all the variables of a dataset at once.
+//! Publishing and opening all the variables of a dataset at once.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use halocline_core::{
-    Digest, Result, StageId,
-    dataset::{array_name, is_record},
+    Digest, Labels, Result, StageId,
+    dataset::{self, array_name, is_record},
     ensure, error,
 };
+use serde::{Deserialize, Serialize};
 
 use super::{State, names::Entry};
 use crate::{DatasetVersions, Publication, Ttl, User, Version};
 
-/// The first [rules](super::RULES) under which the restore of a record restores its variables.
-const WHOLE_SINCE_RULES: u32 = 4;
+/// The version of each variable at one moment, unless it had been removed.
+pub(super) type Numbers = BTreeMap<String, Option<u64>>;
 
-/// The version of each variable, as one write left them.
-pub(super) type Members = BTreeMap<String, u64>;
+/// What is known of the variables that went with one version of a record.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Members {
+    /// As its write left them.
+    pub published: Option<Arc<Numbers>>,
+    /// As the next write found them, which is after any writes to single variables.
+    pub replaced: Option<Arc<Numbers>>,
+}
 
 impl State {
     /// Makes all the drafts current, or none. A batch is published once.
@@ -30,6 +40,7 @@ impl State {
             return Ok(first.clone());
         }
         let unwritten = self.check_publication(user, publication)?;
+        self.note_replaced(name);
         drafts.iter().for_each(|draft| self.adopt_draft(draft, wall_ms));
         if onto.is_some() {
             self.renew_record(user, name, wall_ms);
@@ -37,7 +48,8 @@ impl State {
         if let Some(ttl) = ttl {
             unwritten.iter().try_for_each(|array| self.set_ttl(user, array, ttl))?;
         }
-        let versions = self.note_members(name, variables)?;
+        self.spare_beside_archives(user, name, variables);
+        let versions = self.note_published(name, variables);
         self.published.insert(batch, versions.clone());
         self.clear_batch(batch, wall_ms);
         Ok(versions)
@@ -72,12 +84,10 @@ impl State {
             Invalid,
             "{name:?} needs one record of its variables"
         );
-        for array in &unwritten {
-            let is_computed = self.entry(array, None)?.is_computed;
-            if ttl.is_some() || array == name {
-                self.check_owner(user, array)?;
-                self.check_ttl(user, *ttl, is_computed)?;
-            }
+        unwritten.retain(|array| self.current(array).is_some());
+        for array in unwritten.iter().filter(|it| ttl.is_some() || *it == name) {
+            self.check_owner(user, array)?;
+            self.check_ttl(user, *ttl, self.is_under_policy(self.entry(array, None)?))?;
         }
         Ok(unwritten)
     }
@@ -94,15 +104,65 @@ impl State {
         };
         let entry = Entry { restored: Some(version.clone().into()), ..old.clone() };
         self.amend(name, |name| name.discharge(old_number, entry.charge));
-        self.publish(&version, entry, self.names[name].expires_ms);
+        self.publish(&version, entry, self.names[name].deadline());
+    }
+
+    /// Ends the policy's deadlines in a dataset that holds an archive, since the loss of one variable
+    /// would keep it from being opened. A longest ttl still holds.
+    pub(super) fn spare_beside_archives(&mut self, user: &User, name: &str, variables: &[String]) {
+        let arrays = Vec::from_iter(variables.iter().map(|it| array_name(name, it)));
+        let has_archive =
+            arrays.iter().any(|it| self.open(it, None).is_ok_and(Version::is_archive));
+        for array in arrays.iter().filter(|_| has_archive) {
+            if self.names.get(array).is_some_and(|it| it.expires_ms.is_some() && !it.is_ttl_asked) {
+                self.set_ttl(user, array, Ttl::Never).ok();
+            }
+        }
     }
 
     /// Notes the variables' current versions as those of the current record.
-    fn note_members(&mut self, name: &str, variables: &[String]) -> Result<DatasetVersions> {
-        let versions = self.dataset(name, None, self.entry(name, None)?.cells, variables)?;
-        let members = Members::from_iter(variables.iter().cloned().zip(versions.variables.clone()));
-        self.amend(name, |name| name.members.insert(versions.record, members.into()));
-        Ok(versions)
+    pub(super) fn note_published(&mut self, name: &str, variables: &[String]) -> DatasetVersions {
+        let record = self.current_number(name).expect("it has just been published");
+        let numbers = variables.iter().map(|it| self.current_number(&array_name(name, it)));
+        let numbers = Vec::from_iter(numbers);
+        let published = Some(Arc::new(variables.iter().cloned().zip(numbers.clone()).collect()));
+        self.amend(name, |name| name.members.insert(record, Members { published, replaced: None }));
+        DatasetVersions { record, variables: numbers }
+    }
+
+    /// Notes what an undo of the coming write must bring back. If the record has been removed, that
+    /// includes the variables which have been too.
+    pub(super) fn note_replaced(&mut self, name: &str) {
+        let Some(number) = self.last_readable(name) else { return };
+        let number_of = match self.current(name) {
+            Some(_) => Self::current_number,
+            None => Self::last_readable,
+        };
+        let numbered = |it: String| {
+            let number = number_of(self, &array_name(name, &it));
+            (it, number)
+        };
+        let found = Numbers::from_iter(self.variables_of(name, number).into_iter().map(numbered));
+        if !found.is_empty() {
+            self.amend(name, |it| {
+                it.members.entry(number).or_default().replaced = Some(found.into())
+            });
+        }
+    }
+
+    /// The variables that a readable version lists, if it is a record.
+    pub(super) fn variables_of(&self, name: &str, number: u64) -> Vec<String> {
+        if let Some(published) = self.members(name, number).published {
+            return published.keys().cloned().collect();
+        }
+        let pieces = self.open(name, Some(number)).into_iter().flat_map(|it| &it.labels.pieces);
+        let bytes = Vec::from_iter(pieces.flat_map(|&it| self.label_piece(it)).flatten().copied());
+        let labels = Labels::decode(&bytes).unwrap_or_default();
+        dataset::variables(&labels).unwrap_or_default().into()
+    }
+
+    pub(super) fn members(&self, name: &str, number: u64) -> Members {
+        self.names[name].members.get(&number).cloned().unwrap_or_default()
     }
 
     /// Ends a batch, whose drafts can then never be published. Gives what it has published, if anything.
@@ -122,78 +182,21 @@ impl State {
     ) -> Result<DatasetVersions> {
         let record = self.open(name, number)?;
         ensure!(record.cells == cells, Conflict, "{name:?} was replaced while it was opened");
-        let members = number.map(|number| self.members(name, number)).transpose()?;
+        let published = number.map(|number| self.members(name, number).published);
         let version = |variable: &String| {
-            let listed = |it: &Members| it.get(variable).copied().ok_or_else(|| unknown(record));
-            let number = members.map(listed).transpose()?;
-            Ok(self.open(&array_name(name, variable), number)?.number)
+            let array = array_name(name, variable);
+            let Some(published) = &published else { return Ok(self.current_number(&array)) };
+            let listed = published.as_ref().and_then(|it| it.get(variable)).ok_or_else(|| {
+                error!(
+                    Gone,
+                    "it is not known which versions of its variables the dataset {name}@{} had; \
+                     use each {name}.VARIABLE by itself",
+                    record.number
+                )
+            })?;
+            listed.map(|number| Ok(self.open(&array, Some(number))?.number)).transpose()
         };
         let variables = variables.iter().map(version).collect::<Result<_>>()?;
         Ok(DatasetVersions { record: record.number, variables })
     }
-
-    fn members(&self, name: &str, number: u64) -> Result<&Members> {
-        let record = self.open(name, Some(number))?;
-        self.names[name].members.get(&number).map(|it| &**it).ok_or_else(|| unknown(record))
-    }
-
-    /// Restores an array, or a record with the variables that its write published.
-    pub(super) fn restore_whole(
-        &mut self,
-        user: &User,
-        name: &str,
-        number: Option<u64>,
-        ttl: Option<Ttl>,
-        spares_archive: bool,
-        wall_ms: u64,
-    ) -> Result<Version> {
-        let Some(number) = self.record_to_restore(name, number) else {
-            return self.restore(user, name, number, ttl, spares_archive, wall_ms);
-        };
-        self.check_owner(user, name)?;
-        self.check_ttl(user, ttl, self.entry(name, Some(number))?.is_computed)?;
-        let members = self.members(name, number)?.clone();
-        let arrays = Vec::from_iter(members.iter().map(|(it, &at)| (array_name(name, it), at)));
-        for (array, number) in &arrays {
-            self.check_owner(user, array)?;
-            let old = self.entry(array, Some(*number))?;
-            self.check_ttl(user, ttl, self.is_under_policy(old))?;
-            if spares_archive {
-                self.check_restore(self.record(old))?;
-            }
-        }
-        let record = self.restore(user, name, Some(number), ttl, false, wall_ms)?;
-        for (array, number) in arrays {
-            if self.check_still_at(&array, Some(number)).is_err() {
-                self.restore(user, &array, Some(number), ttl, false, wall_ms)?;
-            } else {
-                let is_computed = self.is_under_policy(self.entry(&array, None)?);
-                let super::expiry::Deadline { expires_ms, is_asked } =
-                    self.deadline(user, &array, ttl, is_computed);
-                self.amend(&array, |name| {
-                    (name.expires_ms, name.is_ttl_asked) = (expires_ms, is_asked)
-                });
-            }
-        }
-        self.note_members(name, &Vec::from_iter(members.into_keys()))?;
-        Ok(record)
-    }
-
-    /// The version that a restore means, if it is a record that is to bring its variables back. A
-    /// removal takes only the record, so undoing one brings back nothing else.
-    fn record_to_restore(&self, name: &str, number: Option<u64>) -> Option<u64> {
-        let readable = &self.names.get(name).filter(|_| self.rules >= WHOLE_SINCE_RULES)?.readable;
-        let before_current = || Some(*readable.range(..self.current(name)?.0).next_back()?.0);
-        let number = number.or_else(before_current)?;
-        let entry = readable.get(&number).filter(|it| it.superseded_ms.is_some())?;
-        is_record(&self.record(entry).schema.dims).then_some(number)
-    }
-}
-
-fn unknown(Version { name, number, .. }: &Version) -> halocline_core::Error {
-    error!(
-        Gone,
-        "it is not known which versions of its variables the dataset {name}@{number} had; \
-         use each {name}.VARIABLE by itself"
-    )
 }

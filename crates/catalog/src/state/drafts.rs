@@ -9,7 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     State,
+    expiry::Deadline,
+    jobs::{Purpose, Work},
     names::{Entry, Name},
+    room::Reservation,
 };
 use crate::{JobState, Submission, User, Version, timeouts};
 
@@ -24,6 +27,10 @@ pub(super) struct Draft {
     /// The bytes that it shares with that version, which is still charged for them.
     shared: u64,
     life: Life,
+    /// See [`Deadline::is_asked`].
+    is_ttl_asked: bool,
+    /// The room that its job was promised.
+    reservation: Reservation,
 }
 
 /// How long a draft stays once it is current.
@@ -55,18 +62,20 @@ impl State {
         shared: u64,
     ) {
         let job = &self.jobs[&version.cells.job].submission;
-        let (output, deadline) = (job.output.clone(), self.deadline_of(job).expires_ms);
-        let is_in_place = job.input.versions().any(|(name, ..)| name == output);
-        let life = if is_in_place && job.ttl.is_none() && deadline == self.names[&output].expires_ms
-        {
+        let (output, Deadline { expires_ms, is_asked }) =
+            (job.output.clone(), self.deadline_of(job));
+        let may_inherit = job.ttl.is_none() && self.is_in_place(job);
+        let life = if may_inherit && expires_ms == self.names[&output].expires_ms {
             Life::Inherited
         } else {
-            deadline.map_or(Life::Endless, |at_ms| Life::Ms(at_ms.saturating_sub(self.clock_ms)))
+            expires_ms.map_or(Life::Endless, |at_ms| Life::Ms(at_ms.saturating_sub(self.clock_ms)))
         };
-        let over = self.current(&output).map(|(number, _)| number);
+        let (over, reservation) =
+            (self.current_number(&output), self.running[&version.cells.job].reservation);
         let entry = Entry { charge: entry.charge.saturating_sub(shared), ..entry };
         self.publish(version, entry, Some(self.clock_ms + timeouts::UPLOAD_MS));
-        let draft = Draft { batch, output, over, shared, life };
+        let draft =
+            Draft { batch, output, over, shared, life, is_ttl_asked: is_asked, reservation };
         self.amend(&version.name, |name| name.draft = Some(Box::new(draft)));
     }
 
@@ -86,7 +95,7 @@ impl State {
 
     pub(super) fn check_still_at(&self, name: &str, number: Option<u64>) -> Result<()> {
         ensure!(
-            self.current(name).map(|(number, _)| number) == number,
+            self.current_number(name) == number,
             Conflict,
             "{name:?} was changed while the dataset was being written; write it again"
         );
@@ -95,7 +104,7 @@ impl State {
 
     /// Makes a [checked](Self::check_draft) draft the current version of its true name.
     pub(super) fn adopt_draft(&mut self, name: &str, wall_ms: u64) {
-        let Draft { output, over, shared, life, .. } =
+        let Draft { output, over, shared, life, is_ttl_asked: is_asked, .. } =
             *self.names[name].draft.clone().expect("it was checked");
         let (draft_number, entry) = self.current(name).expect("it was checked");
         let entry = Entry { charge: entry.charge + shared, ..entry.clone() };
@@ -116,12 +125,14 @@ impl State {
         if let Some(over) = over {
             self.amend(&output, |name| name.discharge(over, shared));
         }
-        let expires_ms = match life {
-            Life::Inherited => self.names[&output].expires_ms,
-            Life::Ms(period_ms) => Some(self.clock_ms.saturating_add(period_ms)),
-            Life::Endless => None,
+        let deadline = match life {
+            Life::Inherited => self.names[&output].deadline(),
+            Life::Ms(ms) => {
+                Deadline { expires_ms: Some(self.clock_ms.saturating_add(ms)), is_asked }
+            }
+            Life::Endless => None.into(),
         };
-        self.publish(&version, entry, expires_ms);
+        self.publish(&version, entry, deadline);
     }
 
     /// Stops a batch's jobs, and drops its drafts.
@@ -130,8 +141,27 @@ impl State {
             self.end(job, JobState::Cancelled, wall_ms);
         }
         for name in Vec::from_iter(self.drafts_of(batch).map(|(name, _)| name.clone())) {
-            self.purge(&name);
+            self.drop_draft(&name);
         }
+    }
+
+    /// Leaves a draft's cells for a second try to reuse, as if its job had been cancelled.
+    fn drop_draft(&mut self, name: &str) {
+        let reservation = self.names[name].draft.as_ref().expect("it is a draft").reservation;
+        let cells = self.current(name).map(|(_, entry)| entry.cells);
+        let job =
+            cells.and_then(|it| self.jobs.get(&it.job)).filter(|it| !it.submission.is_upload());
+        let Some((cells, job)) = cells.zip(job.cloned()) else { return self.purge(name) };
+        let (since_ms, stages) = (self.clock_ms, cells.index + 1);
+        self.reusable
+            .insert(job.id, Work { since_ms, stages, purpose: Purpose::Resubmit, reservation });
+        // A record that has been abridged does not say what the job made.
+        if job.submission.program.stages.len() == stages as usize {
+            self.note_abandoned_work(job.id);
+            self.note_dropped_version(job.id);
+        }
+        self.purge(name);
+        self.trim_kept_work(&job.submission);
     }
 
     /// Puts off the end of a draft whose batch is still being written. False for any other name.

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use halocline_core::{Formula, Result, Stage, Stored, ensure, is_unnamed};
 
-use super::{State, names::Entry};
+use super::{
+    State,
+    names::{Entry, Name},
+};
 use crate::{Input, Policy, Quota, Source, Submission, Ttl, User, period_text, timeouts};
 
 /// When a current version is to be removed.
@@ -17,6 +20,16 @@ pub(super) struct Deadline {
 impl From<Option<u64>> for Deadline {
     fn from(expires_ms: Option<u64>) -> Self {
         Self { expires_ms, is_asked: false }
+    }
+}
+
+impl Name {
+    pub(super) fn deadline(&self) -> Deadline {
+        Deadline { expires_ms: self.expires_ms, is_asked: self.is_ttl_asked }
+    }
+
+    pub(super) fn set_deadline(&mut self, deadline: Deadline) {
+        (self.expires_ms, self.is_ttl_asked) = (deadline.expires_ms, deadline.is_asked);
     }
 }
 
@@ -37,7 +50,7 @@ impl Submission {
 impl State {
     /// Whether a job reads the version that it replaces, or the dataset of an archive that it
     /// replaces. Its output then inherits that version's expiry, and its freedom from the policy.
-    fn is_in_place(&self, job: &Submission) -> bool {
+    pub(super) fn is_in_place(&self, job: &Submission) -> bool {
         match job.input {
             Input::Versions(_) if self.is_archived(job) => self.current(&job.output).is_some(),
             Input::Versions(_) if self.rules > 0 => job.own_source().is_some(),
@@ -151,8 +164,8 @@ impl State {
         self.check_owner(user, name)?;
         let is_computed = self.is_under_policy(self.entry(name, None)?);
         self.check_ttl(user, Some(ttl), is_computed)?;
-        let Deadline { expires_ms, is_asked } = self.deadline(user, name, Some(ttl), is_computed);
-        self.amend(name, |name| (name.expires_ms, name.is_ttl_asked) = (expires_ms, is_asked));
+        let deadline = self.deadline(user, name, Some(ttl), is_computed);
+        self.amend(name, |name| name.set_deadline(deadline));
         Ok(())
     }
 

@@ -6,7 +6,7 @@
 
 use halocline_core::{Counter, ErrorKind, JobId, Protect};
 
-use super::State;
+use super::{State, jobs::Purpose};
 use crate::{Job, JobState, Submission};
 
 /// The first [rules](super::RULES) under which a job that lacked room keeps its work.
@@ -65,6 +65,7 @@ impl State {
             written.map_or(0, |bytes| bytes / u64::from(self.copies)).max(work.reservation.bytes);
         match &job.state {
             _ if work.stages == 0 => 0,
+            _ if matches!(work.purpose, Purpose::Resubmit) => all,
             JobState::Committed(version) => all.saturating_sub(match job.submission.protect {
                 Protect::Parity => version.charge(),
                 _ => version.stored_bytes,

@@ -54,6 +54,7 @@ mod tests;
 mod tidy;
 mod trail;
 mod tries;
+mod undo;
 mod usage;
 
 use std::{

@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use halocline_core::{Error, Result, StageId, Stripe, ensure, error, is_unnamed};
+use halocline_core::{Error, JobId, Result, StageId, Stripe, ensure, error, is_unnamed};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -30,9 +30,6 @@ pub(super) struct Name {
     /// See [`Deadline::is_asked`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_ttl_asked: bool,
-    /// The newest job at the time when the current version became current.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub current_since: Option<halocline_core::JobId>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_revival: Option<LastRevival>,
     /// A cluster that the name was restored from may have used any of its numbers up to this.
@@ -41,9 +38,12 @@ pub(super) struct Name {
     /// What it is to become, if it is a draft.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub draft: Option<Box<Draft>>,
-    /// What was published with each readable version that is a dataset's record.
+    /// The variables of each readable version that is a dataset's record.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub members: BTreeMap<u64, Arc<Members>>,
+    pub members: BTreeMap<u64, Members>,
+    /// For each readable version, the restored ones that have taken some of its charge, and how much.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub taken: BTreeMap<u64, BTreeMap<u64, u64>>,
 }
 
 /// A readable version.
@@ -71,6 +71,9 @@ pub(super) struct Stored {
     pub stripes: Vec<Stripe>,
     /// The readable versions that have them. Each restore adds one.
     pub numbers: BTreeSet<u64>,
+    /// The newest job at the time when they were written to their name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub written_after: Option<JobId>,
 }
 
 impl Name {
@@ -115,6 +118,15 @@ impl State {
         self.names.get(name)?.current()
     }
 
+    pub(super) fn current_number(&self, name: &str) -> Option<u64> {
+        self.current(name).map(|(number, _)| number)
+    }
+
+    /// The newest readable version, even if it has been removed.
+    pub(super) fn last_readable(&self, name: &str) -> Option<u64> {
+        self.names.get(name)?.readable.keys().next_back().copied()
+    }
+
     pub(super) fn record<'a>(&'a self, entry: &'a Entry) -> &'a Version {
         entry.restored.as_deref().unwrap_or_else(|| &self.versions[&entry.cells].version)
     }
@@ -126,21 +138,23 @@ impl State {
         entry: Entry,
         deadline: impl Into<Deadline>,
     ) {
-        let Deadline { expires_ms, is_asked } = deadline.into();
-        let since = (self.rules >= 4).then_some(halocline_core::JobId(self.last_job));
         let Version { name, number, cells, .. } = version;
         self.withdraw(name);
         if is_unnamed(name) {
             self.last_unnamed = *number;
         }
-        self.numbers_mut(*cells).insert(*number);
+        let stored = Arc::make_mut(self.versions.get_mut(cells).expect("the cells are kept"));
+        stored.numbers.insert(*number);
+        if self.rules >= 4 && entry.restored.is_none() {
+            stored.written_after = Some(JobId(self.last_job));
+        }
         self.amend(name, |name| {
             assert!(*number > name.last_number, "version number {number} was used twice");
             if name.readable.is_empty() {
                 name.owner = version.user.clone();
             }
-            (name.last_number, name.expires_ms) = (*number, expires_ms);
-            (name.is_ttl_asked, name.current_since) = (is_asked, since);
+            name.last_number = *number;
+            name.set_deadline(deadline.into());
             name.bytes += entry.charge;
             name.readable.insert(*number, entry);
         });

@@ -37,6 +37,20 @@ impl State {
             return;
         }
         let placement = if has_committed { Placement::default() } else { placement };
+        self.remember_try(job, placement);
+    }
+
+    /// Takes over the placement of a job's version that is about to be dropped, while its work stays.
+    pub(super) fn note_dropped_version(&mut self, job: JobId) {
+        if self.tries.iter().any(|it| it.job == job)
+            && let Ok(located) = self.locate(StageId { job, index: 0 }, None)
+        {
+            self.remember_try(job, located.placement);
+        }
+    }
+
+    fn remember_try(&mut self, job: JobId, placement: Placement) {
+        let submission = &self.jobs[&job].submission;
         let placement_key =
             placement_key(&submission.program, submission.input.versions().next().map(|it| it.2));
         let weight = placement.shards().count().max(LEAST_WEIGHT);

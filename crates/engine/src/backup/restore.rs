@@ -151,8 +151,14 @@ impl Restoring<'_> {
             floor_after_restore(newest, local.platform.host.now_ms(), self.id.number() as u64);
         let is_whole = self.request.only.is_empty();
         let part = RestorePart { ticket, floor, is_whole, bytes: 0, is_last: false };
-        let restores = chosen.names().zip(needs).map(|(it, needs)| self.restore(it, needs, part));
-        run_all(restores.collect()).await?;
+        // A dataset is there once its record is, so records come last.
+        let (records, arrays): (Vec<_>, _) = chosen.names().zip(needs).partition(|(of, _)| {
+            of.versions.last().is_some_and(|it| dataset::is_record(&it.schema.dims))
+        });
+        for names in [arrays, records] {
+            let restores = names.into_iter().map(|(it, needs)| self.restore(it, needs, part));
+            run_all(restores.collect()).await?;
+        }
         self.report(&chosen).await?;
         Ok(if is_whole { chosen.rules } else { SpaceRules::default() })
     }

@@ -96,7 +96,8 @@ impl Coordinator {
         }
     }
 
-    async fn record(&self, request: Request) -> Result<Job> {
+    /// [Submits](Self::submit) a job, and leaves it to the caller to [`refuse`](Self::refuse) it.
+    pub async fn record(&self, request: Request) -> Result<Job> {
         let Request {
             request_id,
             body,

@@ -1,6 +1,7 @@
 //! A note of an import's request and of the parts that it has sent, so that after a crash the same
 //! command goes on with that job, or learns that it has committed.
 //!
+//! An append's note outlasts it, since a process cannot know whether its caller has seen it succeed.
 //! The parts are only a hint, since the cluster checks every hash before it commits.
 
 use std::{
@@ -9,20 +10,36 @@ use std::{
     fs::{self, File},
     io::{Read, Write},
     path::PathBuf,
+    time::Duration,
 };
 
 use halocline_core::{Digest, ErrorKind, Result, error};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     client::Client,
     model::{ArrayInfo, Job, JobState, Origin},
 };
 
-/// A file of lines: `request ID`, and then `JOB PART HASH` for each part.
+/// How long a bookmark is kept after its last use.
+const KEPT: Duration = Duration::from_secs(30 * 24 * 3600);
+
+/// A file of lines: `request ID`, then `JOB PART HASH` for each part, and after an append `ended JSON`.
 pub struct Bookmark {
     path: PathBuf,
     file: File,
     text: String,
+}
+
+/// A version that an import made.
+#[derive(Serialize, Deserialize)]
+struct Made {
+    name: String,
+    version: u64,
+    /// The dimension that grew, and its new length.
+    grown: Option<(String, u64)>,
+    /// The state of the files, where the bookmark's hash does not cover that.
+    files: Option<String>,
 }
 
 impl Bookmark {
@@ -42,7 +59,49 @@ impl Bookmark {
 
     /// The id of the last request that was made.
     pub fn request_id(&self) -> Option<&str> {
-        self.text.lines().rev().find_map(|line| line.strip_prefix("request "))
+        let id = self.text.lines().rev().find_map(|line| line.strip_prefix("request "));
+        id.filter(|_| self.ending().is_none())
+    }
+
+    fn ending(&self) -> Option<Made> {
+        serde_json::from_str(self.text.lines().next_back()?.strip_prefix("ended ")?).ok()
+    }
+
+    /// Refuses, once, to repeat an append that has ended, unless its cells have gone, its `files` have
+    /// changed, or the cluster would see the repeat by itself.
+    pub async fn check_is_new(&self, client: &Client, files: Option<&str>) -> Result<()> {
+        let Some(made) = self.ending() else { return Ok(()) };
+        let Made { name, version, grown, .. } = &made;
+        let have_changed = made.files.as_deref().zip(files).is_some_and(|(then, now)| then != now);
+        if !have_changed
+            && let Some((now, (dim, _))) = open(client, name, None).await?.zip(grown.as_ref())
+            && !refuses_repeats(client, &now, dim).await?
+            && made.is_in(client, now).await? != Some(false)
+        {
+            self.remove();
+            return Err(error!(
+                Conflict,
+                "an earlier run of this command has appended these files, as {name}@{version}, so \
+                 nothing was added; to append them a second time, run the command once more"
+            ));
+        }
+        self.file.set_len(0).ok();
+        Ok(())
+    }
+
+    /// Forgets an import that has ended, unless this run has `appended` to that array and dimension.
+    pub fn end(&self, appended: Option<(&ArrayInfo, &str)>, files: Option<String>) {
+        let Some((array, dim)) = appended else { return self.remove() };
+        let made = Made { files, ..Made::of(array, Some(dim)) };
+        self.note(&format!("ended {}", serde_json::json!(made)));
+        let others = self.path.parent().and_then(|folder| fs::read_dir(folder).ok());
+        for other in others.into_iter().flatten().flatten() {
+            let age =
+                other.metadata().and_then(|it| it.modified()).ok().and_then(|it| it.elapsed().ok());
+            if age > Some(KEPT) && other.file_name().to_string_lossy().starts_with("import-") {
+                fs::remove_file(other.path()).ok();
+            }
+        }
     }
 
     /// The hash of each part that this job has had.
@@ -69,7 +128,6 @@ impl Bookmark {
         (&self.file).write_all(format!("\n{line}").as_bytes()).ok();
     }
 
-    /// Forgets an import that has ended.
     pub fn remove(&self) {
         fs::remove_file(&self.path).ok();
     }
@@ -93,33 +151,9 @@ pub async fn standing(
     let Some(made) = &job.result else {
         return Ok(Some(job).filter(|job| job.state == JobState::Running));
     };
-    let Some(mut now) = open(client, &made.name, None).await? else { return Ok(None) };
-    let [before, after] = [made, &now].map(|array| {
-        let axis = array.schema.dims.iter().position(|dim| Some(&**dim) == append_dim)?;
-        Some(array.schema.shape[axis])
-    });
-    if now.version != made.version && (before.is_none() || after < before) {
-        return Ok(None);
-    }
-    // The appended cells are there if the current version has grown out of the job's.
-    loop {
-        if now.version <= made.version {
-            return Ok((now.version == made.version).then_some(job));
-        }
-        let base = match (now.restored_from, &now.made_by) {
-            (Some(version), _) | (None, &Origin::Edit { version, .. }) => Some(version),
-            (None, Origin::Derive { .. }) => None,
-            (None, _) => return Ok(None),
-        };
-        if base == Some(made.version) {
-            return Ok(Some(job));
-        }
-        let earlier = match base {
-            Some(_) => open(client, &made.name, base).await?,
-            None => None,
-        };
-        let Some(earlier) = earlier else { break };
-        now = earlier;
+    let Some(now) = open(client, &made.name, None).await? else { return Ok(None) };
+    if let Some(is_there) = Made::of(made, append_dim).is_in(client, now).await? {
+        return Ok(is_there.then_some(job));
     }
     bookmark.remove();
     Err(error!(
@@ -129,6 +163,49 @@ pub async fn standing(
         made.name,
         made.version
     ))
+}
+
+impl Made {
+    fn of(array: &ArrayInfo, append_dim: Option<&str>) -> Self {
+        let grown = append_dim.and_then(|dim| Some((dim.into(), length(array, dim)?)));
+        Self { name: array.name.clone(), version: array.version, grown, files: None }
+    }
+
+    /// Whether the current version is this one or has grown out of it, if that can be told.
+    async fn is_in(&self, client: &Client, mut now: ArrayInfo) -> Result<Option<bool>> {
+        let is_short =
+            self.grown.as_ref().is_none_or(|(dim, then)| length(&now, dim) < Some(*then));
+        if now.version != self.version && is_short {
+            return Ok(Some(false));
+        }
+        while now.version > self.version {
+            let base = match (now.restored_from, &now.made_by) {
+                (Some(version), _) | (None, &Origin::Edit { version, .. }) => version,
+                (None, Origin::Derive { .. }) => return Ok(None),
+                (None, _) => return Ok(Some(false)),
+            };
+            if base == self.version {
+                return Ok(Some(true));
+            }
+            let Some(earlier) = open(client, &self.name, Some(base)).await? else {
+                return Ok(None);
+            };
+            now = earlier;
+        }
+        Ok(Some(now.version == self.version))
+    }
+}
+
+fn length(array: &ArrayInfo, dim: &str) -> Option<u64> {
+    Some(array.schema.shape[array.schema.dims.iter().position(|it| it == dim)?])
+}
+
+/// Whether a key or a coordinate keeps a step from being appended twice.
+pub async fn refuses_repeats(client: &Client, array: &ArrayInfo, dim: &str) -> Result<bool> {
+    Ok(match array.keys.0.get(dim) {
+        Some(key) => !key.labels.is_empty(),
+        None => client.labels(array).await?.coords.iter().any(|coord| coord.name == dim),
+    })
 }
 
 /// A version, or the current one, unless it is gone.

@@ -46,6 +46,9 @@ pub async fn import(given: Arguments, client: &Client, out: Output) -> Result<()
         client,
         Digest::of_value(&(name, terms, chunks, &write.variables, &found.states)),
     );
+    if let Some(note) = &bookmark {
+        note.check_is_new(client, None).await?;
+    }
     let (version, jobs) = match earlier_run(client, bookmark.as_ref(), &write).await? {
         Some(version) => {
             out.say("An earlier run of this command has done this import.");
@@ -76,7 +79,8 @@ pub async fn import(given: Arguments, client: &Client, out: Output) -> Result<()
     let count = counted(write.variables.len() as u64, "variable");
     let text = format!("The dataset {name} has taken {count}, as {name}@{version}.");
     out.show(&json!({"name": name, "version": version, "jobs": jobs, "left_out": left_out}), text);
-    bookmark.iter().for_each(Bookmark::remove);
+    let appended = jobs.iter().find_map(|job| job.result.as_ref()).zip(write.append_dim.as_deref());
+    bookmark.iter().for_each(|it| it.end(appended, None));
     Ok(())
 }
 

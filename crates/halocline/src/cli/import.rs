@@ -16,7 +16,7 @@ use tokio::sync::Mutex;
 
 use self::sending::Sending;
 use super::{
-    bookmark::{Bookmark, standing},
+    bookmark::{Bookmark, refuses_repeats, standing},
     datasets, jobs, placing,
     space::Life,
     values::{self, Length},
@@ -24,7 +24,7 @@ use super::{
 use crate::{
     client::{Client, Placing, committed, request_id},
     interrupt::Interrupt,
-    model::{Job, NewImport, NewUpload, Origin},
+    model::{FilesRequest, Job, NewImport, NewUpload, Origin},
     output::{Output, Unit, complain, counted},
 };
 
@@ -107,12 +107,16 @@ impl Arguments {
 
     /// Imports one variable, and gives its committed job, which it may show too.
     pub(super) async fn import(self, client: &Client, out: Output, shows: bool) -> Result<Job> {
-        let Imported { job, masked, absent_chunks, bookmark } = match self.urls()? {
-            urls if urls.is_empty() => self.upload(client, out).await?,
-            urls => self.on_nodes(urls, client, out).await?,
-        };
+        let dim = Placing::from(self.placing.clone()).append_dim;
+        let Imported { job, masked, absent_chunks, bookmark, was_done, files } =
+            match self.urls()? {
+                urls if urls.is_empty() => self.upload(client, out).await?,
+                urls => self.on_nodes(urls, client, out).await?,
+            };
         let shown = if shows { jobs::conclude(&job, out) } else { Ok(()) };
-        bookmark.iter().for_each(Bookmark::remove);
+        if let Some(bookmark) = bookmark {
+            bookmark.end(job.result.as_ref().zip(dim.as_deref()).filter(|_| !was_done), files);
+        }
         shown?;
         let array = committed(&job)?;
         report_masked(&job, masked);
@@ -183,7 +187,14 @@ impl Arguments {
         let hash = Digest::of(&serde_json::to_vec(&request)?);
         let is_lone_append = request.append_dim.is_some() && request.batch.is_none();
         let bookmark = is_lone_append.then(|| Bookmark::open(client, hash)).flatten();
-        let mut done = None;
+        let (mut done, mut files) = (None, None);
+        if let Some(note) = &bookmark {
+            let (sources, variables) =
+                (request.sources.clone(), Vec::from_iter(request.variable.clone()));
+            // If the files cannot be read, the import says why.
+            files = client.state_of_files(&FilesRequest { sources, variables }).await.ok();
+            note.check_is_new(client, files.as_deref()).await?;
+        }
         if let Some(note) = &bookmark
             && let Some(id) = note.request_id()
         {
@@ -215,7 +226,7 @@ impl Arguments {
             Origin::Import { absent_chunks: Some(count), .. } => count,
             _ => 0,
         };
-        Ok(Imported { job, masked, absent_chunks, bookmark })
+        Ok(Imported { job, masked, absent_chunks, bookmark, was_done: false, files })
     }
 
     async fn upload(self, client: &Client, out: Output) -> Result<Imported> {
@@ -280,16 +291,23 @@ impl Arguments {
         );
         // A dataset has one bookmark for all its variables.
         let hash = request.batch.is_none().then(|| Digest::of_value(&import));
+        let bookmark = hash.and_then(|hash| Bookmark::open(client, hash));
+        if let Some(note) = &bookmark {
+            note.check_is_new(client, None).await?;
+        }
         let sending = Sending {
             client,
-            bookmark: hash.and_then(|hash| Bookmark::open(client, hash)),
+            bookmark,
+            was_done: Default::default(),
             source: Arc::new(source),
             interrupt: Mutex::new(Interrupt::catch()?),
             out,
         };
         let job = placing.until_unmoved(|| sending.send(request.clone())).await?;
-        let Sending { source, bookmark, .. } = sending;
-        Ok(Imported { job, masked: source.masked(), absent_chunks: source.absent_chunks, bookmark })
+        let Sending { source, bookmark, was_done, .. } = sending;
+        let (masked, absent_chunks) = (source.masked(), source.absent_chunks);
+        let was_done = was_done.into_inner();
+        Ok(Imported { job, masked, absent_chunks, bookmark, was_done, files: None })
     }
 }
 
@@ -303,10 +321,7 @@ async fn unlabelled_append(
 ) -> Result<Option<Job>> {
     let dim = earlier.append_dim.as_deref();
     let array = client.array(&earlier.output, None).await?;
-    let takes_any =
-        dim.and_then(|dim| array.keys.0.get(dim)).is_some_and(|it| it.labels.is_empty());
-    let labels = client.labels(&array).await?;
-    if !takes_any && labels.coords.iter().any(|coord| Some(&*coord.name) == dim) {
+    if refuses_repeats(client, &array, dim.unwrap_or_default()).await? {
         return Ok(None);
     }
     let found = client.import(earlier, Duration::ZERO).await;
@@ -323,6 +338,10 @@ struct Imported {
     absent_chunks: u64,
     /// Kept until the user has been told how the job ended.
     bookmark: Option<Bookmark>,
+    /// Whether an earlier run had committed it.
+    was_done: bool,
+    /// The state of the files, if the nodes have appended them.
+    files: Option<String>,
 }
 
 /// A range can be stale, so the user is told what it has done.

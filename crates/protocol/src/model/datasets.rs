@@ -26,8 +26,8 @@ pub struct Publish {
 pub struct DatasetVersions {
     /// Its record's.
     pub record: u64,
-    /// Each variable's, in the record's order.
-    pub variables: Vec<u64>,
+    /// Each variable's, in the record's order. One that has been removed has none.
+    pub variables: Vec<Option<u64>>,
 }
 
 /// A batch that has ended.

@@ -83,6 +83,24 @@ pub struct ContentsRequest {
     pub no_valid_range: bool,
 }
 
+/// Asks for the state of some files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct FilesRequest {
+    /// As for an import.
+    pub sources: Vec<String>,
+    /// Only these arrays of a store. Else all.
+    #[serde(default)]
+    pub variables: Vec<String>,
+}
+
+/// The state of some files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FilesState {
+    /// A hash, which changes if any of them does, or if the sources come to name others.
+    pub state: String,
+}
+
 /// Asks whether files are as they were when their [`Contents`] were read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -1,7 +1,7 @@
 //! Drafts, and the datasets that they become.
 
 use halocline_core::{
-    DType, Schema,
+    Coord, CoordValues, DType, Labels, Schema,
     dataset::{VARIABLES, array_name},
 };
 
@@ -18,11 +18,34 @@ impl State {
         committed(self.commit_on(&job, &[[1, 2, 3]])).name
     }
 
+    fn new_record(&mut self) -> Submission {
+        let (mut record, dims) =
+            (creation(&format!("record {}", self.last_job), "sea"), vec![VARIABLES.into()]);
+        record.program.output = Schema::new(dims.clone(), DType::UInt8, &[2], vec![2]).unwrap();
+        let values = CoordValues::Text(BOTH.map(String::from).into());
+        let list = Coord { name: VARIABLES.into(), dims, values, attrs: Default::default() };
+        let piece =
+            postcard::to_stdvec(&Labels { coords: vec![list], ..Labels::default() }).unwrap();
+        record.labels.pieces = vec![Digest::of(&piece)];
+        self.labels.put(piece.into(), "ann".into(), self.clock_ms);
+        record
+    }
+
+    /// Writes the dataset name by name, as release 0.4.0 did.
+    fn write_singly(&mut self) {
+        self.create("sea.u", &[[1, 2, 3]]);
+        self.create("sea.v", &[[1, 2, 3]]);
+        let record = self.new_record();
+        let job = self.start(record).unwrap();
+        self.commit_on(&job, &[[1, 2, 3]]);
+    }
+
+    fn origins(&self) -> [Option<u64>; 3] {
+        ["sea", "sea.u", "sea.v"].map(|it| self.open(it, None).unwrap().restored_from)
+    }
+
     fn draft_whole(&mut self, batch: u8) -> Publication {
-        let mut record = creation("", "sea");
-        record.program.output =
-            Schema::new(vec![VARIABLES.into()], DType::UInt8, &[2], vec![2]).unwrap();
-        let jobs = [record, creation("", "sea.u"), creation("", "sea.v")];
+        let jobs = [self.new_record(), creation("", "sea.u"), creation("", "sea.v")];
         publication(batch, jobs.map(|it| self.draft(batch, it)).into())
     }
 
@@ -46,7 +69,7 @@ impl State {
     fn sea(&self, number: Option<u64>) -> Result<(u64, Vec<u64>)> {
         let cells = self.open("sea", number)?.cells;
         let found = self.dataset("sea", number, cells, &BOTH.map(String::from))?;
-        Ok((found.record, found.variables))
+        Ok((found.record, found.variables.into_iter().flatten().collect()))
     }
 
     fn with_sea() -> Self {
@@ -68,7 +91,7 @@ fn of_two_rival_writes_one_is_published_whole() {
     let mut state = State::with_sea();
     let (whole, append) = (state.draft_whole(1), state.draft_append(2, &BOTH));
     assert_eq!(state.sea(None), Ok((1, vec![1, 1])));
-    let made = Ok(Acted::Published(DatasetVersions { record: 2, variables: vec![2, 2] }));
+    let made = Ok(Acted::Published(DatasetVersions { record: 2, variables: vec![Some(2); 2] }));
     assert_eq!(state.issue(append.clone()), made);
     assert_eq!(kind(state.issue(whole.clone())), Some(ErrorKind::Conflict));
     assert_eq!(state.issue(append.clone()), made);
@@ -110,7 +133,7 @@ fn a_number_and_a_restore_give_what_one_write_published() {
     let second = state.draft_whole(1);
     state.issue(second).unwrap();
     assert_eq!([Some(1), None].map(|it| state.sea(it)), [Ok((1, vec![1, 1])), Ok((2, vec![2, 3]))]);
-    state.bring_back("sea", None).unwrap();
+    state.bring_back("sea", Some(1)).unwrap();
     assert_eq!(state.sea(Some(3)), Ok((3, vec![3, 4])));
     assert_eq!(state.open("sea.v", None).unwrap().restored_from, Some(1));
 
@@ -137,4 +160,99 @@ fn the_ttl_of_an_append_is_the_whole_datasets_and_is_inherited() {
     let append = state.draft_append(2, &BOTH);
     state.issue(append).unwrap();
     assert_eq!(["sea", "sea.v"].map(|it| state.names[it].expires_ms), [Some(HOUR_MS); 2]);
+}
+
+#[test]
+fn an_undo_keeps_what_was_written_to_single_variables() {
+    let mut state = State::with_sea();
+    state.create("sea.v", &[[1, 2, 3]]);
+    let mistake = state.draft_whole(1);
+    state.issue(mistake).unwrap();
+    state.bring_back("sea", None).unwrap();
+    assert_eq!(state.origins(), [1, 1, 2].map(Some));
+
+    // A restore by number is a write too, and can be undone.
+    state.create("sea.u", &[[1, 2, 3]]);
+    state.bring_back("sea", Some(1)).unwrap();
+    assert_eq!(state.origins(), [1, 1, 1].map(Some));
+    state.bring_back("sea", None).unwrap();
+    assert_eq!(state.origins(), [3, 4, 4].map(Some));
+}
+
+#[test]
+fn a_dataset_that_was_written_name_by_name_is_restored_whole() {
+    for number in [None, Some(1)] {
+        let mut state = State::with_users();
+        state.write_singly();
+        state.create("sea.v", &[[1, 2, 3]]);
+        let mistake = state.draft_whole(1);
+        state.issue(mistake).unwrap();
+        state.bring_back("sea", number).unwrap();
+        assert_eq!(state.origins(), [1, 1, 2].map(Some));
+    }
+}
+
+#[test]
+fn a_dataset_that_was_replaced_name_by_name_is_restored_after_its_variables() {
+    let mut state = State::with_users();
+    state.write_singly();
+    state.write_singly();
+    for array in ["sea.u", "sea.v"] {
+        assert!(state.bring_back("sea", None).unwrap_err().message.contains(array));
+        state.bring_back(array, None).unwrap();
+    }
+    state.bring_back("sea", None).unwrap();
+    assert_eq!(state.origins(), [Some(1); 3]);
+}
+
+#[test]
+fn an_append_and_its_undo_pass_over_a_removed_variable() {
+    let mut state = State::with_sea();
+    state.rm("rm", "sea.v", false).unwrap();
+    let append = state.draft_append(1, &["u"]);
+    state.issue(Publication { ttl: Some(Ttl::Never), ..append }).unwrap();
+    state.bring_back("sea", None).unwrap();
+    assert_eq!(state.sea(None), Ok((3, vec![3])));
+}
+
+#[test]
+fn the_drafts_of_an_abandoned_batch_are_kept_as_work_and_not_charged() {
+    let mut state = State::with_users();
+    let job = creation("", "sea.u");
+    state.draft(1, job.clone());
+    let key = crate::placement_key(&job.program, None);
+    let (id, placement) = (halocline_core::JobId(state.last_job), state.last_try(key).unwrap().1);
+    state.ask("ann", Act::Abandon { batch: Digest::of_value(&1_u8) }).unwrap();
+    state.pass_hours(23);
+    assert_eq!((state.reusable[&id].stages, state.charged_bytes), (1, 0));
+    assert_eq!(state.last_try(key).unwrap().1, placement);
+    state.pass_hours(2);
+    assert!(state.reusable.is_empty());
+}
+
+#[test]
+fn a_dataset_with_an_archive_keeps_only_the_ttls_that_were_asked_for() {
+    for ttl in [None, Some(Ttl::Ms(HOUR_MS))] {
+        let mut state = State::with_users();
+        let default_ttl = Some(Ttl::Ms(2 * HOUR_MS));
+        state
+            .ask("admin", Act::SetPolicy { default_ttl, max_ttl: None, default_quota: None })
+            .unwrap();
+        let source = state.create("source", &[[1, 2, 3]]);
+        let computed = |name| Submission {
+            ttl,
+            description: r#"{"kind":"derive"}"#.into(),
+            ..crate::tests::fixtures::derivation("", &source, name)
+        };
+        let jobs = [state.new_record(), computed("sea.u"), computed("sea.v")];
+        let drafts = jobs.map(|it| state.draft(1, it)).into();
+        state.issue(publication(1, drafts)).unwrap();
+        assert!(state.names["sea.v"].expires_ms.is_some());
+        let append = state.draft_append(2, &["u"]);
+        state.issue(append).unwrap();
+        assert_eq!(
+            ["sea.u", "sea.v"].map(|it| state.names[it].expires_ms),
+            [ttl.map(|_| HOUR_MS); 2]
+        );
+    }
 }

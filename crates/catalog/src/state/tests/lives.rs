@@ -223,3 +223,19 @@ fn a_resubmit_spares_an_archive_that_was_committed_after_its_first_try() {
     committed(state.commit_on(&slow, HOME));
     assert_eq!(kind(state.start(again("after"))), Some(Conflict));
 }
+
+#[test]
+fn a_resubmit_spares_a_later_archive_that_was_replaced_and_restored() {
+    let mut state = State::with_users();
+    let archive = state.create("a", HOME);
+    let slow = state.start(append(&archive)).unwrap();
+    let first = state.start(creation("first", "a")).unwrap();
+    committed(state.commit_on(&slow, HOME));
+    state.create("a", HOME);
+    state.bring_back("a", None).unwrap();
+    let overwrite = Some(Overwrite::UpTo(first.id));
+    assert_eq!(
+        kind(state.start(Submission { overwrite, ..creation("again", "a") })),
+        Some(Conflict)
+    );
+}

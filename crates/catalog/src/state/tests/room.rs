@@ -269,3 +269,18 @@ fn an_archive_is_charged_a_third_of_its_rims_if_they_are_thin_enough_to_be_store
         assert_eq!(state.account("ann").bytes, 63_000 + rims * 11 / 10);
     }
 }
+
+#[test]
+fn a_second_undo_takes_its_charge_from_the_first() {
+    let mut state = State::with_users();
+    let first = state.create("a", HOME);
+    let append = state.start(edit("append", &first)).unwrap();
+    state.commit_sized(&append, 400, 360);
+    state.create("a", HOME);
+    for number in [2, 1, 2, 1] {
+        state.bring_back("a", Some(number)).unwrap();
+        assert_eq!((state.names["a"].readable[&3].charge, state.account("ann").bytes), (400, 840));
+    }
+    state.ask("ann", Act::Prune(Pruning { scope: Scope::Name("a".into()), keep: 2 })).unwrap();
+    assert_eq!(state.account("ann").bytes, 440);
+}

@@ -336,7 +336,7 @@ impl Reads {
             cells,
             variables: vec!["u".into()],
         };
-        self.add(dataset, crate::DatasetVersions { record: 1, variables: vec![2] });
+        self.add(dataset, crate::DatasetVersions { record: 1, variables: vec![Some(2)] });
         self.add(read::Revived { name: "mean".into(), backup: token("backup") }, <_>::default());
         let restore = crate::Restore { backup: "1-a".into(), fence: 1, ending: Some(Ok(())) };
         self.add(read::Restore { id: token("restore") }, Some(restore));

@@ -1,6 +1,9 @@
 //! Uploading this machine's files, in a way that outlasts a crash and ends cleanly on an interrupt.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
 
 use anyhow::{Context, Result};
 use halocline_core::Region;
@@ -20,6 +23,8 @@ pub struct Sending<'a> {
     pub client: &'a Client,
     pub source: Arc<Source>,
     pub bookmark: Option<Bookmark>,
+    /// Whether an earlier run was found to have committed them.
+    pub was_done: AtomicBool,
     pub interrupt: Mutex<Interrupt>,
     pub out: Output,
 }
@@ -49,6 +54,7 @@ impl Sending<'_> {
         let (job, schema) = (upload.job.clone(), &source.schema);
         if job.state == JobState::Committed {
             out.say(format_args!("An earlier run of this command has done this import."));
+            self.was_done.store(true, Ordering::Relaxed);
             return Ok(job);
         }
         let known = bookmark.as_ref().map(|bookmark| bookmark.parts(&job)).unwrap_or_default();
