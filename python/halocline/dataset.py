@@ -242,11 +242,16 @@ def _check_units(parts: Iterable[xr.Dataset]) -> None:
     """Refuses coordinates that xarray would merge by their numbers alone."""
     seen: dict[object, Json] = {}
     for name, coord in (it for part in parts for it in part.coords.items()):
-        own = {k: str(coord.attrs[k]) for k in ("units", "calendar", "positive") if k in coord.attrs}
+        own = {
+            k: str(coord.attrs[k]) for k in ("units", "calendar", "positive") if k in coord.attrs
+        }
         try:
             library().check_scale(json.dumps([own, seen.get(name, own)]).encode())
         except Invalid as cause:
-            raise Invalid(f"the variables' labels differ: for {name}, one's {cause}") from None
+            first, other = (it.get("units") for it in (seen[name], own))
+            why = f"{name} is in {first!r} and in {other!r}"
+            why = why if first and other and first != other else f"for {name}, one's {cause}"
+            raise Invalid(f"the variables' labels differ: {why}") from None
         seen[name] = own | seen.get(name, {})
 
 

@@ -288,9 +288,9 @@ def test_an_append_that_has_ended_is_repeated_only_on_purpose(
     rows(1).to_netcdf(path := folder / f"{name}.nc")
     command = ["import", f"{reader}{path}", *target.format(name).split(), "--append-dim=obs"]
     site.run(*command)
-    client.put(name, rows(2), append_dim="obs")
+    client.put(command[2], rows(2) if command[2] == name else rows(2).u, append_dim="obs")
     assert "once more" in site.run(*command, check=False).stderr
-    assert cells(client, name)["u"] == [0, 1, 2]
+    assert client[f"{name}.u"].read().tolist() == [0, 1, 2]
     site.run(*command)
     # A new file of the same name is no repeat, and nor is one whose steps have been undone.
     rows(3, 4).to_netcdf(folder / "new")
@@ -298,4 +298,4 @@ def test_an_append_that_has_ended_is_repeated_only_on_purpose(
     site.run(*command)
     client.restore(command[2])
     site.run(*command)
-    assert cells(client, name)["u"] == [0, 1, 2, 1, 3, 4]
+    assert client[f"{name}.u"].read().tolist() == [0, 1, 2, 1, 3, 4]

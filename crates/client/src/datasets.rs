@@ -127,7 +127,7 @@ impl Client {
         loop {
             let start = Instant::now();
             let basis = match &write.append_dim {
-                Some(dim) => Basis::Stored(self.to_append_to(write, dim).await?),
+                Some(dim) => self.to_append_to(write, dim).await?,
                 None => Basis::Record(self.draft_record(write).await?),
             };
             let drafts = draft().await?;
@@ -148,7 +148,7 @@ impl Client {
     }
 
     /// The stored dataset, unless the append has another grid mapping or would put it out of step.
-    async fn to_append_to(&self, write: &DatasetWrite, dim: &str) -> Result<Dataset> {
+    async fn to_append_to(&self, write: &DatasetWrite, dim: &str) -> Result<Basis> {
         let name = &write.name;
         let (stored, removed) = self.rest_of_dataset(name, None).await?;
         if let Some(variable) = removed.iter().find(|it| write.variables.contains(it)) {
@@ -191,7 +191,7 @@ impl Client {
                  append what it lacks first"
             ));
         }
-        Ok(stored)
+        Ok(Basis::Stored(stored, removed))
     }
 
     /// Checks the names of a whole write, and gives that of its record's draft.
@@ -240,12 +240,12 @@ impl Client {
     ) -> Result<Dataset> {
         let mut drafts = Vec::from_iter(written.iter().map(|it| it.name.clone()));
         let written = Vec::from_iter(write.variables.iter().cloned().zip(written));
-        let (onto, mut variables, labels) = match basis {
+        let (onto, mut variables, removed, labels) = match basis {
             Basis::Record(draft) => {
                 drafts.push(draft);
-                (None, written, write.labels.clone())
+                (None, written, Vec::new(), write.labels.clone())
             }
-            Basis::Stored(Dataset { version, variables, labels }) => {
+            Basis::Stored(Dataset { version, variables, labels }, removed) => {
                 // The lengths were compared in these versions, and a draft may rest on a later one.
                 for (own, old) in &variables {
                     let made_by = written.iter().find(|it| it.0 == *own).map(|it| &it.1.made_by);
@@ -261,13 +261,13 @@ impl Client {
                 let newest = |old: (String, ArrayInfo)| {
                     written.iter().find(|it| it.0 == old.0).cloned().unwrap_or(old)
                 };
-                (Some(version), variables.into_iter().map(newest).collect(), labels)
+                (Some(version), variables.into_iter().map(newest).collect(), removed, labels)
             }
         };
         let request = Publish {
             request_id: request_id(),
             batch: write.batch.clone(),
-            variables: variables.iter().map(|it| it.0.clone()).collect(),
+            variables: variables.iter().map(|it| it.0.clone()).chain(removed).collect(),
             drafts,
             onto,
             ttl: write.ttl.clone(),
@@ -287,6 +287,6 @@ impl Client {
 enum Basis {
     /// The name of its new record's draft.
     Record(String),
-    /// What it appends to.
-    Stored(Dataset),
+    /// What it appends to, and the variables that have been removed from that.
+    Stored(Dataset, Vec<String>),
 }

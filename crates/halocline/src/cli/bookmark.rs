@@ -82,7 +82,8 @@ impl Bookmark {
             return Err(error!(
                 Conflict,
                 "an earlier run of this command has appended these files, as {name}@{version}, so \
-                 nothing was added; to append them a second time, run the command once more"
+                 nothing was added; to append them a second time, run the command once more, with \
+                 --key none if their steps have dates"
             ));
         }
         self.file.set_len(0).ok();
