@@ -161,7 +161,7 @@ impl State {
             self.note_dropped_version(job.id);
         }
         self.purge(name);
-        self.trim_kept_work(&job.submission);
+        self.trim_kept_work(&job);
     }
 
     /// Puts off the end of a draft whose batch is still being written. False for any other name.
