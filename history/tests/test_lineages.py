@@ -171,11 +171,10 @@ def test_a_slope_can_be_taken_by_the_groups_of_a_table(breeder: Breeder, part: s
     assert breeder.checked() == 3
 
 
-def test_dates_that_did_not_always_come_first_are_not_asked_to_grow(breeder: Breeder) -> None:
+def test_dates_that_did_not_always_come_first_can_grow(breeder: Breeder) -> None:
     sea, daily = breeder.make(), {"op": "max", "by": "t.D"}
     turned = breeder.make(sea, without("x"), opening(sea), without("t"), without("y"), plus(0))
     first_again = breeder.make(turned, without("x"))
     assert (turned["dims"], first_again["dims"]) == (["x", "t", "y"], ["t", "y"])
-    assert "cannot grow so long" in breeder.refusal(first_again, daily)
-    assert not breeder.memory.has_room(first_again)
-    assert breeder.memory.has_room(breeder.make(sea, daily))
+    assert breeder.make(first_again, daily)["shape"] == [401, 2]
+    assert breeder.checked() == 4

@@ -9,8 +9,7 @@ from pathlib import Path
 import pytest
 
 import halocline
-from conftest import Cluster, started
-from test_bounds import peak_mib
+from conftest import Cluster
 from test_http import Http
 
 
@@ -44,13 +43,3 @@ def test_a_job_fails_once_its_node_has_twice_been_killed_for_its_memory(tmp_path
             cluster.run("up", "--dir", cluster.dir)
         http = Http(cluster.file["url"], cluster.file["token"])
         assert http.ok("GET", f"/v1/jobs/{number}?wait=3")["state"] == "failed"
-
-
-@pytest.mark.xfail(reason="the peak varies, and is within 5% of the bound", strict=False)
-def test_the_widest_window_stays_within_the_memory_limit(tmp_path: Path) -> None:
-    with started(tmp_path / "cluster", "--threads", 2, "--memory", "512MiB") as cluster:
-        shape = {"time": 20_000, "lat": 64, "lon": 128}
-        source = halocline.connect(cluster.dir).generate("a", shape, (5000, 64, 128))
-        source.rolling(time=16_384, min_periods=1).mean().submit("b").result(timeout=600)
-        # An idle process takes up to 100 MiB.
-        assert peak_mib(cluster) <= 512 + 100

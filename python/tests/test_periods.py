@@ -73,10 +73,10 @@ def test_groups_meet_their_own_totals_across_a_gap(client: halocline.Client) -> 
     np.testing.assert_allclose((months - months.mean()).values, expected.values)
 
 
-def test_a_result_that_its_layout_cannot_hold_is_refused(client: halocline.Client) -> None:
+def test_a_result_that_its_layout_cannot_hold_gets_another(client: halocline.Client) -> None:
     data = gapped("noleap").rename(time="day").transpose("lat", "lon", "day")
-    with pytest.raises(halocline.Invalid, match='dimension named "time"'):
-        client.put(fresh(), data).resample(day="D").mean().compute()
+    got = client.put(fresh(), data).resample(day="D").max().values
+    np.testing.assert_array_equal(got, data.resample(day="D").max().transpose(*data.dims))
 
 
 def test_a_constant_may_lie_beyond_all_of_its_source(client: halocline.Client) -> None:

@@ -39,14 +39,40 @@ pub enum Index {
     Along { axis: usize, offset: i64 },
     /// `places[x - start]`.
     Lookup { axis: usize, start: u64, places: Arc<[u64]> },
+    /// `starts[y] + x`, where `y` is the place on the axis `outer`, or what `places` has there. A
+    /// brick has one cell along `outer`.
+    Runs { outer: usize, axis: usize, starts: Arc<[u64]>, places: Option<Arc<[u64]>> },
 }
 
 impl Index {
+    /// Whether it has a list of places.
+    pub fn is_list(&self) -> bool {
+        matches!(self, Self::Lookup { .. } | Self::Runs { places: Some(_), .. })
+    }
+
+    /// An index of one axis, which gives the same places to the first run of some cells.
+    #[must_use]
+    pub fn in_first_run(&self, cells: &Region) -> Self {
+        let &Self::Runs { outer, axis, ref starts, ref places } = self else { return self.clone() };
+        let (first, Range { start, end }) = (starts[cells.0[outer].start as usize], &cells.0[axis]);
+        let Some(places) = places else { return Self::Along { axis, offset: first as i64 } };
+        let places = places[(first + start) as usize..(first + end) as usize].into();
+        Self::Lookup { axis, start: *start, places }
+    }
+
+    /// The same for each of their runs along `outer`.
+    fn runs(&self, outer: usize, cells: &Region) -> impl Iterator<Item = Self> {
+        cells.0[outer].clone().map(move |y| self.in_first_run(&cells.with(outer, y..y + 1)))
+    }
+
     /// The places that some cells of the grid take, in order along the axis that it follows.
     pub fn places(&self, cells: &Region) -> Vec<u64> {
         match self {
             Self::Lookup { axis, start, places } => {
                 cells.0[*axis].clone().map(|x| places[(x - start) as usize]).collect()
+            }
+            Self::Runs { outer, .. } => {
+                self.runs(*outer, cells).flat_map(|run| run.places(cells)).collect()
             }
             _ => self.span(cells).collect(),
         }
@@ -59,6 +85,10 @@ impl Index {
             Self::Along { axis, offset } => {
                 let Range { start, end } = cells.0[axis];
                 start.wrapping_add_signed(offset)..end.wrapping_add_signed(offset)
+            }
+            Self::Runs { outer, .. } => {
+                let spans = self.runs(outer, cells).map(|run| run.span(cells));
+                spans.reduce(hull).expect("a region has cells")
             }
             Self::Lookup { .. } => {
                 let places = self.places(cells).into_iter();
@@ -77,14 +107,16 @@ impl Gather {
     pub fn axes(&self) -> impl Iterator<Item = Option<usize>> {
         self.indices.iter().map(|index| match *index {
             Index::Fixed(_) => None,
-            Index::Along { axis, .. } | Index::Lookup { axis, .. } => Some(axis),
+            Index::Along { axis, .. } | Index::Lookup { axis, .. } | Index::Runs { axis, .. } => {
+                Some(axis)
+            }
         })
     }
 
     /// Each of the table's axes that is looked up, with the places that some cells take on it.
     pub fn lookups(&self, cells: &Region) -> Vec<(usize, Vec<u64>)> {
         let lookups = self.indices.iter().enumerate();
-        let lookups = lookups.filter(|(_, index)| matches!(index, Index::Lookup { .. }));
+        let lookups = lookups.filter(|(_, index)| index.is_list());
         lookups.map(|(axis, index)| (axis, index.places(cells))).collect()
     }
 

@@ -1,6 +1,6 @@
 //! Functions that need all the cells of a line at once, such as a quantile.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
@@ -33,10 +33,14 @@ pub enum LineKind {
     /// is a further input for each key.
     Bins { fold: Fold, keys: Vec<Binning> },
     /// The same, exactly, for a first input of int64 or uint64. Each total is the sum of a multiple
-    /// of 2^40 and a remainder, and the remainders come last.
+    /// of 2^40 and a remainder, and the remainders come last. The counts are left out if the
+    /// results have no room for them.
     IntegerBins { fold: Fold, keys: Vec<Binning> },
     /// A sparse matrix times the first input. The others have each entry's row, column and weight.
     Sparse,
+    /// Another function, of a part of each line. That part is a span of the line's `width` equal
+    /// rows. There is one for each cell of the axis before the lines', of which a tile has one.
+    InRuns { spans: Arc<[Range<u64>]>, width: u64, kind: Box<LineKind> },
 }
 
 /// Which cells of a line are taken together.

@@ -155,7 +155,7 @@ impl Builder {
         let maker = match (&this.action, input) {
             (Action::Read(_), Input::Stored(source)) => TileMaker::Read(source),
             (Action::Gather(_), Input::Table(table)) if self.formula.layout.is_some() => {
-                TileMaker::Gather(table.recut_into(&extent.tiling))
+                TileMaker::Gather(table.recut_into(&extent.tiling, time))
             }
             (Action::Gather(_), Input::Table(table)) => TileMaker::Gather(table),
             (Action::Lines(lines), Input::Nothing) => {

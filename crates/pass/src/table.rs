@@ -13,6 +13,8 @@ use crate::{Buffer, TileSource};
 const CACHE_BYTES: u64 = 16 << 20;
 /// It keeps up to this much where its own tiles cut across the table's.
 const RECUT_BYTES: u64 = 288 << 20;
+/// It keeps a whole lane's if over this many lanes would otherwise each read them.
+const SHARING_LANES: u64 = 2;
 /// A smaller tile counts as this much in the cache, which bounds the number of tiles to search.
 const LEAST_TILE_BYTES: usize = 16 << 10;
 
@@ -68,25 +70,32 @@ impl Table {
     }
 
     /// Makes room for the stored tiles that one of these tiles takes, if the next will take them too.
-    pub(crate) fn recut_into(mut self, tiling: &Tiling) -> Self {
+    /// The pass goes along time first, so it may need room for all that such a lane of tiles takes.
+    pub(crate) fn recut_into(mut self, tiling: &Tiling, time_axis: usize) -> Self {
         let positions = tiling.positions();
         let Cells::Stored { parts, cache, .. } = &mut self.cells else { return self };
-        let has_list = self.gather.indices.iter().any(|it| matches!(it, Index::Lookup { .. }));
+        let has_list = self.gather.indices.iter().any(Index::is_list);
         cache.takes_once =
             !has_list && self.gather.project(&tiling.region).cells() == tiling.region.cells();
         if positions.cells() > 1 {
             let middle = Vec::from_iter(positions.0.iter().map(|it| (it.start + it.end - 1) / 2));
-            let taken = self.gather.taken(&tiling.tile(&middle));
-            let bytes = |TablePart { tiling, .. }: &TablePart| {
-                let mut touched = tiling.clone();
-                touched.region = tiling.region.intersect(&taken.bounds)?;
-                let each = tiling.largest_tile() * self.dtype.size() as u64;
-                Some(taken.tiles(&touched).len() as u64 * each.max(LEAST_TILE_BYTES as u64))
+            let bytes = |cells: &Region| -> u64 {
+                let taken = self.gather.taken(cells);
+                let of_part = |TablePart { tiling, .. }: &TablePart| {
+                    let mut touched = tiling.clone();
+                    touched.region = tiling.region.intersect(&taken.bounds)?;
+                    let each = tiling.largest_tile() * self.dtype.size() as u64;
+                    Some(taken.tiles(&touched).len() as u64 * each.max(LEAST_TILE_BYTES as u64))
+                };
+                parts.values().filter_map(of_part).sum()
             };
-            let bytes: u64 = parts.values().filter_map(bytes).sum();
-            if bytes <= RECUT_BYTES {
-                cache.most_bytes = CACHE_BYTES.max(bytes);
-            }
+            let tile = tiling.tile(&middle);
+            let lane = bytes(&tile.with(time_axis, tiling.region.0[time_axis].clone()));
+            let lanes = positions.cells() / positions.len(time_axis);
+            let all: u64 = parts.values().map(|part| part.tiling.region.cells()).sum();
+            let is_shared = lane * lanes > SHARING_LANES * all * self.dtype.size() as u64;
+            let wanted = is_shared.then_some(lane).into_iter().chain([bytes(&tile)]);
+            cache.most_bytes = wanted.filter(|&it| it <= RECUT_BYTES).fold(CACHE_BYTES, u64::max);
         }
         self
     }

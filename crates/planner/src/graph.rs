@@ -16,6 +16,8 @@ use crate::{grids::Site, types::Weak};
 /// Times that a plan may ask for as much as a program can hold, in operators that are equal or
 /// unused.
 const REPEATS: u64 = 4;
+/// Operators past which a plan makes no more copies of its functions of cells.
+const COPYING_NODES: usize = limits::NODES / 2;
 
 /// An operator's place in the graph. It comes after its inputs.
 pub type Id = usize;
@@ -190,10 +192,16 @@ impl Frame<'_> {
     }
 
     /// An operator of any grid, spread over this box. `indices` has one for each axis of that grid.
-    /// Functions of cells are made anew above their spread inputs, so that they are never stored.
+    /// Functions of cells are made anew above their spread inputs, so that they need not be stored.
+    /// But each move multiplies them, so a plan that has grown large stores them instead.
     pub fn spread(&mut self, operator: Id, indices: &[Index]) -> Result<Id> {
         if self.graph.grids[operator] == self.grid && self.is_in_place(indices) {
             return Ok(operator);
+        }
+        let grown = self.graph.operators.len() + self.graph.elementwise_below(operator).len();
+        let is_storable = self.graph.grids[operator].is_some();
+        if grown > COPYING_NODES && is_storable && self.graph.is_elementwise(operator) {
+            self.graph.endings.insert(operator);
         }
         let (step, mut spread) = (self.graph.step, BTreeMap::new());
         for id in self.graph.elementwise_below(operator) {
@@ -255,11 +263,28 @@ impl Frame<'_> {
             Index::Fixed(place) => *place,
             Index::Along { offset, .. } => x.wrapping_add_signed(*offset),
             Index::Lookup { start, places, .. } => places[(x - start) as usize],
+            Index::Runs { .. } => unreachable!("only lines take runs"),
         };
         match (&outer[axis], inner) {
             (&Index::Fixed(x), _) => Index::Fixed(place(x)),
             (&Index::Along { axis, offset }, Index::Along { offset: more, .. }) => {
                 Index::Along { axis, offset: offset + more }
+            }
+            (Index::Runs { outer, axis, starts, places }, _) => {
+                let (starts, places) = match (places, inner) {
+                    (None, Index::Along { .. }) => {
+                        (starts.iter().map(|&x| place(x)).collect(), None)
+                    }
+                    (None, _) => {
+                        let all = starts[0]..starts[starts.len() - 1] + self.region.len(*axis);
+                        let starts = starts.iter().map(|x| x - all.start).collect();
+                        (starts, Some(all.map(place).collect()))
+                    }
+                    (Some(all), _) => {
+                        (starts.clone(), Some(all.iter().map(|&x| place(x)).collect()))
+                    }
+                };
+                Index::Runs { outer: *outer, axis: *axis, starts, places }
             }
             (outer @ &(Index::Along { axis, .. } | Index::Lookup { axis, .. }), _) => {
                 let places = outer.places(&self.region).into_iter().map(place).collect();

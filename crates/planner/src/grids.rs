@@ -42,6 +42,11 @@ impl Graph {
         &self.sites[grid].layout
     }
 
+    /// That of an operator's grid.
+    pub fn layout_of(&self, operator: Id) -> &Layout {
+        self.layout(self.grids[operator].expect("it has met a stored array"))
+    }
+
     /// Adds a grid for an array that is made from the cells of the grid `from`.
     pub fn add_grid(&mut self, from: usize, schema: &Schema) -> usize {
         let home = self.layout(self.sites[from].home);
@@ -97,6 +102,20 @@ impl Graph {
         self.sites[grid].layout = Layout::of_cuts(cuts, cells, old.time_axis, old.shard_count());
     }
 
+    /// Cuts bricks down until a stage's gathers together take little enough. An operator that lies
+    /// below blocks comes with their lengths.
+    pub fn fit_takes<'a>(
+        &'a self,
+        stage: impl Iterator<Item = (&'a Operator, Option<&'a Vec<u64>>)>,
+        cuts: &mut [Cut],
+        cells: &Region,
+    ) {
+        let take = |(operator, windows): (_, Option<&'a Vec<u64>>)| {
+            Some(Take { windows: windows.map_or(&[], |it| it), ..self.take(operator)? })
+        };
+        Takes(stage.filter_map(take).collect()).fit(cuts, cells);
+    }
+
     /// Whether a brick would hold too much to make these operators, in what it takes of tables and
     /// in the tiles that wait to be used.
     pub fn holds_too_much(&self, tops: &[Id], layout: &Layout) -> bool {
@@ -120,8 +139,8 @@ impl Graph {
 
     /// Refuses a list of places for which one brick would hold too much.
     pub fn check_take(&self, operator: &Operator, layout: &Layout) -> Result<()> {
-        let is_list = |index: &Index| matches!(index, Index::Lookup { .. });
-        let Some(take) = self.take(operator).filter(|it| it.indices.iter().any(is_list)) else {
+        let Some(take) = self.take(operator).filter(|it| it.indices.iter().any(Index::is_list))
+        else {
             return Ok(());
         };
         let sides = layout.cuts.iter().enumerate().map(|(axis, &cut)| take.side(axis, cut));
@@ -148,9 +167,12 @@ impl Graph {
         };
         // The graph begins with a read of each source.
         let (Stored::Source(id) | Stored::Stage(id)) = *stored;
-        let (cuts, whole) = (&self.layout(self.grids[id]?).cuts, self.operators[id].wanted.shape());
+        let grid = if matches!(stored, Stored::Source(_)) { id } else { self.grids[id]? };
+        let (cuts, whole) = (&self.layout(grid).cuts, self.operators[id].wanted.shape());
         let tile = cuts.iter().zip(whole).map(|(cut, len)| cut.tile.min(len)).collect();
-        Some(Take { indices, tile, cells: &operator.wanted, size: operator.dtype.size() as u64 })
+        let (cells, size) = (&operator.wanted, operator.dtype.size() as u64);
+        let indices = indices.iter().map(|index| index.in_first_run(cells)).collect();
+        Some(Take { indices, tile, cells, windows: &[], size })
     }
 }
 
@@ -161,6 +183,11 @@ fn halved(cut: Cut, len: u64) -> Cut {
         half = half.halved();
     }
     Cut { tile: half.tile.min(half.brick), ..half }
+}
+
+/// The same, but shorter by at least a quarter, which a brick that overhangs its axis may not be.
+pub fn shorter(cut: Cut, len: u64) -> Cut {
+    halved(cut, len - len / 4)
 }
 
 /// Cuts for the blocks of some cells, such that a brick takes about one of the bricks of `layout`.
@@ -187,10 +214,12 @@ pub fn coarser(layout: &Layout, blocks: &Blocks, results: &Region) -> Vec<Cut> {
 
 /// What a gather takes of a stored table, in whole tiles.
 struct Take<'a> {
-    indices: &'a [Index],
+    indices: Vec<Index>,
     /// The lengths of the table's tiles.
     tile: Vec<u64>,
     cells: &'a Region,
+    /// On each axis, how many of those go into one cell of a brick, if they are made into blocks.
+    windows: &'a [u64],
     size: u64,
 }
 
@@ -206,7 +235,8 @@ impl Take<'_> {
         for (index, &tile) in self.indices.iter().zip(&self.tile) {
             match index {
                 Index::Along { axis: own, .. } if *own == axis => {
-                    return vec![cut.brick.min(self.cells.len(axis)).next_multiple_of(tile)];
+                    let brick = cut.brick.saturating_mul(*self.windows.get(axis).unwrap_or(&1));
+                    return vec![brick.min(self.cells.len(axis)).next_multiple_of(tile)];
                 }
                 Index::Lookup { axis: own, .. } if *own == axis => {
                     lists.push((index.places(self.cells), tile));
@@ -269,7 +299,7 @@ impl Takes<'_> {
         let mut bytes = self.bytes(&axes);
         while bytes > USUAL_TAKES {
             let halves = (0..cuts.len()).map(|axis| {
-                let half = halved(cuts[axis], cells.len(axis));
+                let half = shorter(cuts[axis], cells.len(axis));
                 let whole = replace(&mut axes[axis], self.sides(axis, half));
                 (self.bytes(&axes), axis, half, replace(&mut axes[axis], whole))
             });

@@ -83,7 +83,7 @@ pub fn plan_while(
     assert!(has_labels || !needs_labels(steps), "these steps need their sources' labels");
     let (graph, result) = lower::lower(sources, steps, is_wanted)?;
     let grid = result.stored("be the result of a job")?;
-    let (formulas, steps) = stages::write(&graph, &result, sources, copies)?;
+    let (formulas, steps) = stages::write(graph, &result, sources, copies)?;
     let is_shared = match sources.get(grid) {
         Some(source) if has_labels && result.schema.dims == source.schema.dims => {
             result.labels.is(&labels::Described::stored(source, &result.schema)?)

@@ -69,17 +69,35 @@ impl Array {
         let cells =
             |from: usize| axes[from..].iter().map(|&axis| self.shape[axis]).product::<u64>();
         let (mut from, bins) = (axes.len() - 1, new.iter().map(|dim| dim.len).product::<u64>());
-        let longest = (3 << 24) / (keys.len() as u64 + 1).max(3);
-        while from > 0 && cells(from) < 64 * bins && cells(from - 1) <= longest {
+        require(bins <= 32_768, "too many bins")?;
+        let longest = (1 << 22) / (keys.len() as u64 + 1);
+        while from > 0 && cells(from) < longest.min(64 * bins) {
             from -= 1;
         }
+        let mut run = (cells(from) > longest).then(|| longest / cells(from + 1));
+        if run.take_if(|run| *run == 1 || self.shape.len() == 8).is_some() {
+            from = (from + 1).min(axes.len() - 1);
+        }
         let (mut dims, values) = (self.all_dims(), self.floats());
-        axes[from..].iter().rev().for_each(|&axis| drop(dims.remove(axis)));
+        let (cut, whole) = (axes[from], from + usize::from(run.is_some()));
+        if let Some(run) = run {
+            let runs = self.shape[cut].div_ceil(run) as usize;
+            dims[cut] = Dim { chunk: 1, ..Dim::new(&dims[cut].name, runs) };
+        }
+        axes[whole..].iter().rev().for_each(|&axis| drop(dims.remove(axis)));
         dims.splice(axes[0]..axes[0], new);
-        let rest = Vec::from_iter(axes[..from].iter().map(|&axis| axis + keys.len()));
+        let rest = Vec::from_iter(axes[..whole].iter().map(|&axis| axis + keys.len()));
         let members = |mut index: Vec<u64>| {
             let bin = Vec::from_iter(index.drain(axes[0]..axes[0] + keys.len()));
-            let line = self.line(&axes[from..], &index).into_iter().map(|it| self.place(&it));
+            let rows = match run {
+                Some(run) => {
+                    let rows = index[cut] * run..self.shape[cut].min((index[cut] + 1) * run);
+                    rows.map(|x| [&index[..cut], &[x], &index[cut + 1..]].concat()).collect()
+                }
+                None => vec![index],
+            };
+            let line = rows.iter().flat_map(|row| self.line(&axes[whole..], row));
+            let line = line.map(|it| self.place(&it));
             let is_in = |&at: &usize| {
                 (0..keys.len()).all(|k| keys[k].holds(bin[k] as usize, of_cells[k][at]))
             };

@@ -91,13 +91,12 @@ async fn a_window_that_goes_round_a_short_axis_too_often_is_refused() {
 }
 
 #[tokio::test]
-async fn a_carry_that_is_larger_than_a_message_is_refused() {
+async fn a_scan_runs_although_its_carry_is_larger_than_a_message() {
     let lab = Lab::start("--nodes 2 --copies 1 --brick-bytes 32MiB --no-compress").await;
     let (dims, shape) = (["member", "time", "z", "y", "x"], [4, 256, 64, 32, 32]);
     let ensemble = lab.put("ensemble", noise(&dims, DType::UInt8, &shape, &shape)).await;
     assert_eq!(ensemble.info.brick_shape, [2, 256, 64, 32, 32]);
     let steps = json!([{"op": "cumsum", "dim": "member"}, {"op": "isel", "ranges": {"member": 2}}]);
-    let cause = lab.client.run(&ensemble.request(&steps, "out")).await.unwrap_err();
-    assert!(cause.message.contains("past the limit of 96 MiB"), "{cause}");
+    committed(&lab.client.run(&ensemble.request(&steps, "out")).await.unwrap()).unwrap();
     lab.settle().await;
 }

@@ -54,6 +54,10 @@ pub(super) fn plan(indices: &[Index], from: &Region, to: &Region) -> Option<(Pla
             Index::Along { axis, .. } | Index::Lookup { axis, .. } => {
                 followers[*axis].push((index, held, step));
             }
+            Index::Runs { .. } => {
+                let indices = indices.iter().map(|index| index.in_first_run(to));
+                return plan(&Vec::from_iter(indices), from, to);
+            }
         }
     }
     // Innermost first, until the end.

@@ -43,14 +43,17 @@ fn add<'a>(
     }
 }
 
-/// As [`totals`], for values that are the bits of integers. Each total's remainder comes after the counts.
+/// As [`totals`], for values that are the bits of integers. Each total's remainder comes last, in
+/// place of its count if there is no room for both.
 pub(super) fn exact_totals(
     fold: Fold,
+    keys: &[Binning],
     runs: &[Run],
     (dtype, values): (DType, &[f64]),
     results: &mut [f64],
 ) {
-    let bins = results.len() / 3;
+    let bins: usize = keys.iter().map(Binning::count).product();
+    let rests = results.len() - bins;
     let mut totals = vec![(0i128, 0u32); bins];
     for (bin, values) in each(runs, values) {
         let (total, count) = &mut totals[bin];
@@ -68,7 +71,7 @@ pub(super) fn exact_totals(
         let rest = total.rem_euclid(1 << 40);
         results[bin] = (total - rest) as f64;
         results[bins + bin] = count.into();
-        results[2 * bins + bin] = rest as f64;
+        results[rests + bin] = rest as f64;
     }
 }
 

@@ -5,6 +5,8 @@ mod fit;
 mod quantiles;
 mod sparse;
 
+use std::{ops::Range, sync::Arc};
+
 use bytemuck::{cast_slice, cast_slice_mut};
 use halocline_core::{DType, LineKind, Lines, Pools, Region};
 
@@ -23,6 +25,10 @@ pub struct LineKernel {
     results: usize,
     /// The places in a line of each pool's cells, unless the whole line is the only pool.
     pools: Option<Vec<Vec<u32>>>,
+    /// The part of a line that counts, for each place on the axis before the lines', unless all does.
+    spans: Option<Arc<[Range<u64>]>>,
+    /// The cells in each of the rows that those count.
+    row: usize,
     guide: Guide,
 }
 
@@ -46,7 +52,13 @@ impl LineKernel {
         };
         let results = lines.results.iter().product::<u64>() as usize;
         let (pools, rank) = (pools.map(|it| members(it, len)), lines.results.len());
-        Self { kind: lines.kind.clone(), rank, len, results, pools, guide: Guide::default() }
+        let (kind, spans, row) = match &lines.kind {
+            LineKind::InRuns { spans, width, kind } => {
+                (&**kind, Some(spans.clone()), len / *width as usize)
+            }
+            kind => (kind, None, len),
+        };
+        Self { kind: kind.clone(), rank, len, results, pools, spans, row, guide: Guide::default() }
     }
 
     /// About the most working memory that it takes for this many inputs.
@@ -72,8 +84,8 @@ impl LineKernel {
             results.fill(f64::NAN);
             match &self.kind {
                 LineKind::Bins { fold, .. } => bins::totals(*fold, runs, values, results),
-                LineKind::IntegerBins { fold, .. } => {
-                    bins::exact_totals(*fold, runs, (first.0, values), results);
+                LineKind::IntegerBins { fold, keys } => {
+                    bins::exact_totals(*fold, keys, runs, (first.0, values), results);
                 }
                 _ if values.iter().all(|value| value.is_nan()) => {}
                 LineKind::Quantiles { q, method, .. } => {
@@ -86,6 +98,7 @@ impl LineKernel {
                 LineKind::Fit { x, .. } => fitter.fit(x, values, pools, results),
                 LineKind::Crossings { levels } => crossings(values, along, levels, results),
                 LineKind::Sparse => matrix.times(values, results),
+                LineKind::InRuns { .. } => unreachable!("runs are not cut again"),
             }
             let output = &mut output[nth * self.results * dtype.size()..];
             match dtype {
@@ -115,11 +128,14 @@ impl LineKernel {
 
     /// 64-bit integers keep their bits.
     fn line<'a>(&self, input: &Input<'a>, nth: usize, room: &'a mut Vec<f64>) -> &'a [f64] {
-        let cells = nth * self.len..(nth + 1) * self.len;
+        let run = || input.1.0[input.1.rank() - self.rank - 1].start as usize;
+        let rows = self.spans.as_ref().map_or(0..1, |spans| spans[run()].clone());
+        let [start, end] = [rows.start, rows.end].map(|it| nth * self.len + it as usize * self.row);
+        let cells = start..end;
         if input.0.size() == size_of::<f64>() {
             return &cast_slice(input.2)[cells];
         }
-        room.resize(self.len, 0.0);
+        room.resize(cells.len(), 0.0);
         let narrow: &[f32] = &cast_slice(input.2)[cells];
         vectorised!(|_| for (wide, &narrow) in room.iter_mut().zip(narrow) {
             *wide = narrow.into();

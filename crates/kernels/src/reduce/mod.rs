@@ -105,6 +105,11 @@ impl Reducer {
         total::seal(bytes, &parts, columns)
     }
 
+    /// About the bytes that a total has for each result.
+    pub fn total_size(&self) -> u64 {
+        self.value_size() as u64 + u64::from(self.counts())
+    }
+
     /// Whether its totals must say how many values each has.
     fn counts(&self) -> bool {
         self.input.is_float()

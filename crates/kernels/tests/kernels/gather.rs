@@ -61,6 +61,7 @@ fn model(indices: &[Index], from: &Cells, to: &Region) -> Cells {
             Index::Fixed(place) => *place,
             Index::Along { axis, offset } => point[*axis].strict_add_signed(*offset),
             Index::Lookup { axis, start, places } => places[(point[*axis] - start) as usize],
+            Index::Runs { .. } => unreachable!("none is drawn"),
         };
         let cell: Vec<u64> = indices.iter().map(follow).collect();
         if from.region.0.iter().zip(&cell).all(|(side, x)| side.contains(x)) {

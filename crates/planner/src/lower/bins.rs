@@ -11,8 +11,10 @@ use super::{
     coordinates::{float_bytes, index},
     lines::OverLines,
     regrid::Axis,
+    runs::Runs,
 };
 use crate::{
+    graph::check_size,
     types::{self, Weak},
     value::Value,
 };
@@ -20,9 +22,7 @@ use crate::{
 /// A line is lengthened until it has this many cells for each bin, so that its totals are small.
 const CELLS_A_BIN: u64 = 64;
 /// The cells of a line and of its keys' lines, which are all held at once.
-const CELLS_WITH_KEYS: u64 = 3 * limits::LINE_CELLS;
-/// The dimension of a bin's total and its count.
-const PARTS: &str = "halocline:total and count";
+const CELLS_WITH_KEYS: u64 = 1 << 22;
 
 impl Lowering<'_> {
     pub(super) fn bins(&mut self, input: &Value, bins: &Bins) -> Result<Value> {
@@ -33,28 +33,13 @@ impl Lowering<'_> {
             keys.iter().map(|key| self.argument(&key.of)).collect::<Result<Vec<_>>>()?;
         let (value, terms) = self.broadcast_all(input, &Vec::from_iter(&arguments))?;
         let binnings: Vec<_> = keys.iter().map(binning).collect::<Result<_>>()?;
-        let count = binnings.iter().map(|it| it.0.count() as u64).fold(1, u64::saturating_mul);
+        let count = count_bins(&binnings)?;
         let axes = value.axes(dims)?;
-        let longest = limits::LINE_CELLS.min(CELLS_WITH_KEYS / (keys.len() as u64 + 1));
-        let (rest, along) = axes.split_at(line_start(&value, &axes, count, longest));
-        let cells = |axes: &[usize]| -> u64 {
-            axes.iter().map(|&it| value.schema.region.len(it)).product()
-        };
-        // A shorter line leaves its totals more dimensions, for which there may be no room.
-        let has_room = value.dims().len() - along.len() + keys.len() < limits::DIMS;
-        let shortest = if has_room {
-            along
-        } else {
-            &axes[line_start(&value, &axes, count, limits::LINE_CELLS)..]
-        };
-        ensure!(
-            keys.len() < 3 || cells(shortest) <= longest,
-            Invalid,
-            "the bins would need {} cells at once, past the limit of {longest} for {} keys; use \
-             fewer keys, or select less",
-            cells(shortest),
-            keys.len()
-        );
+        let (first, width) =
+            line_start(&value, &axes, count, CELLS_WITH_KEYS / (keys.len() as u64 + 1));
+        let (rest, along) = (&axes[..first + usize::from(width.is_some())], &axes[first..]);
+        let (cut, len) = (&value.schema.dims[along[0]], value.schema.region.len(along[0]));
+        check_size(0, width.map_or(0, |width| len / width))?;
 
         let (mut frame, mut inputs) = (value.frame(&mut self.graph), vec![value.operator]);
         let wide = types::total(value.schema.dtype);
@@ -67,7 +52,7 @@ impl Lowering<'_> {
         if is_whole {
             inputs[0] = frame.cast(value.operator, wide)?;
         }
-        let mut results = vec![Axis::new(PARTS, 2 + u64::from(is_whole))];
+        let mut results = Vec::new();
         for (term, (binning, coord)) in terms.into_iter().zip(&binnings) {
             inputs.push(frame.cells(term)?);
             let is_free = value.schema.axis(&coord.name).is_err();
@@ -79,25 +64,41 @@ impl Lowering<'_> {
             Fold::Min | Fold::Count => Fold::Min,
             Fold::Max => Fold::Max,
         };
-        let keys = binnings.iter().map(|it| it.0.clone()).collect();
-        let kind = match is_whole {
-            true => LineKind::IntegerBins { fold, keys },
-            false => LineKind::Bins { fold: partial, keys },
-        };
-        let mut lines =
-            self.over_lines(&value, OverLines { kind, inputs, along: along.into(), results })?;
-        binnings.into_iter().for_each(|(it, coord)| lines.labels.insert(coord, it.count() as u64));
-
         let rest = Vec::from_iter(rest.iter().map(|&axis| value.schema.dims[axis].clone()));
-        let mut part = |nth| {
-            let mut part = lines.clone();
-            part.select(PARTS, Pick::One(nth))?;
-            self.arranged(&part, &value, "", axes[0])
+        // Each bin's total, count and remainder follow each other along the first key's dimension.
+        let (outer, each) = (&results[0].dim, results[0].cells.end);
+        let mut in_parts = |kind: LineKind, parts: u64| -> Result<Vec<Value>> {
+            let (inputs, mut results) = (inputs.clone(), results.clone());
+            results[0] = Axis::new(outer, parts * each);
+            let runs = width.map(|width| Runs::even(cut, len, width));
+            let over = OverLines { kind, inputs, along: along.into(), results, runs };
+            let lines = self.over_lines(&value, over)?;
+            let part = |nth| {
+                let mut part = lines.clone();
+                part.select(outer, Pick::Range(nth * each..(nth + 1) * each))?;
+                let axis = part.schema.axis(outer)?;
+                part.uncut.0[axis] = part.schema.region.0[axis].clone();
+                for (binning, coord) in &binnings {
+                    part.labels.insert(coord.clone(), binning.count() as u64);
+                }
+                self.arranged(&part, &value, "", axes[0])
+            };
+            (0..parts).map(part).collect()
         };
-        let (totals, counts) = (part(0)?, part(1)?);
-        let totals = if is_whole {
-            let parts = [totals, counts.clone(), part(2)?];
-            self.exact_totals(parts, fold, wide, &rest)?
+        let keys = || binnings.iter().map(|it| it.0.clone()).collect();
+        let of_floats = || LineKind::Bins { fold: partial, keys: keys() };
+        let of_integers = LineKind::IntegerBins { fold, keys: keys() };
+        let mut parts = match is_whole {
+            true => in_parts(of_integers, (limits::LINE_RESULTS / count).min(3))?,
+            false => in_parts(of_floats(), 2)?,
+        };
+        let counts = match is_whole && parts.len() < 3 {
+            true => in_parts(of_floats(), 2)?.remove(1),
+            false => parts.remove(1),
+        };
+        let totals = parts.remove(0);
+        let totals = if let Some(low) = parts.pop() {
+            self.exact_totals([totals, counts.clone(), low], fold, wide, &rest)?
         } else {
             self.over_rest(totals, partial, &rest)?
         };
@@ -171,14 +172,32 @@ impl Lowering<'_> {
     }
 }
 
-/// The first of `axes` that a line spans. It depends on lengths alone, since it orders the sums.
-fn line_start(value: &Value, axes: &[usize], bins: u64, longest: u64) -> usize {
-    let cells = |from: usize| axes[from..].iter().map(|&it| value.schema.region.len(it)).product();
-    let is_enough = |&from: &usize| {
-        let (own, longer): (u64, u64) = (cells(from), cells(from - 1));
-        own >= CELLS_A_BIN.saturating_mul(bins) || longer > longest
+/// The bins of all keys together.
+fn count_bins(keys: &[(Binning, Coord)]) -> Result<u64> {
+    let count = keys.iter().map(|it| it.0.count() as u64).fold(1, u64::saturating_mul);
+    let most = limits::LINE_RESULTS;
+    ensure!(
+        count <= most / 2,
+        Invalid,
+        "a line has at most {most} results, and each of {count} bins takes two"
+    );
+    Ok(count)
+}
+
+/// The first of `axes` that a line spans, and how many of its cells if not all. It depends on lengths
+/// alone, since it orders the sums.
+fn line_start(value: &Value, axes: &[usize], bins: u64, longest: u64) -> (usize, Option<u64>) {
+    let cells = |from: usize| -> u64 {
+        axes[from..].iter().map(|&it| value.schema.region.len(it)).product()
     };
-    (1..axes.len()).rfind(is_enough).unwrap_or(0)
+    let is_enough = |&from: &usize| cells(from) >= longest.min(CELLS_A_BIN * bins);
+    let first = (1..axes.len()).rfind(is_enough).unwrap_or(0);
+    let width = longest / cells(first + 1);
+    match (width > 1 && value.dims().len() < limits::DIMS, cells(first) > longest) {
+        (_, false) => (first, None),
+        (true, true) => (first, Some(width)),
+        (false, true) => ((first + 1).min(axes.len() - 1), None),
+    }
 }
 
 /// A key's bins, and their coordinate.

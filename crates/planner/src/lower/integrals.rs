@@ -1,5 +1,7 @@
 //! The trapezoidal rule, as sums of weighted cells.
 
+use std::collections::BTreeSet;
+
 use base64::{Engine, prelude::BASE64_STANDARD};
 use halocline_core::{
     Attrs, Binary, Cells, DType, Integral, Missing, Operand, Result, Step, Totals, Values, error,
@@ -39,11 +41,18 @@ impl Lowering<'_> {
             let before = plan.step(wide.clone(), &shift)?;
             let before = plan.operand(before);
             let sums = plan.step(wide, &Step::Add(with(before)))?;
-            let halves = [0.0].iter().chain(&steps).map(|step| step / 2.0);
-            let halves = plan.floats(&dim, halves)?;
-            let areas = plan.step(sums, &Step::Multiply(with(halves)))?;
-            let is_later = (0..=steps.len()).map(|i| u8::from(i > 0)).collect();
-            let cond = plan.along(&dim, DType::Bool, is_later)?;
+            // The first cell has no area. A number that is no other's marks it, since a list of flags
+            // would count against the plan's size.
+            let halves = steps.iter().map(|step| step / 2.0);
+            let used = BTreeSet::from_iter(halves.clone().map(f64::to_bits));
+            let mark = (1..u32::MAX).map(f64::from).find(|it| !used.contains(&it.to_bits()));
+            let mark = mark.expect("there are fewer steps than that");
+            let halves = plan.floats(&dim, [mark].into_iter().chain(halves))?;
+            let areas = plan.step(sums, &Step::Multiply(with(halves.clone())))?;
+            let mark = plan.constant(Vec::new(), DType::Float64, mark.to_le_bytes().into())?;
+            let halves = plan.argument(&halves)?.array().cloned().expect("they are an array");
+            let is_later = plan.step(halves, &Step::NotEqual(with(mark)))?;
+            let cond = plan.operand(is_later);
             let zero = plan.constant(Vec::new(), DType::Float64, vec![0; 8])?;
             let areas = plan.step(areas, &Step::Where { cond, other: Some(zero) })?;
             plan.cumsum(areas, &dim, (Missing::Propagate, None), None, false)
@@ -64,11 +73,7 @@ impl Lowering<'_> {
     }
 
     fn floats(&mut self, dim: &str, cells: impl Iterator<Item = f64>) -> Result<Operand> {
-        self.along(dim, DType::Float64, cells.flat_map(f64::to_le_bytes).collect())
-    }
-
-    fn along(&mut self, dim: &str, dtype: DType, cells: Vec<u8>) -> Result<Operand> {
-        self.constant(vec![dim.into()], dtype, cells)
+        self.constant(vec![dim.into()], DType::Float64, cells.flat_map(f64::to_le_bytes).collect())
     }
 
     fn constant(&mut self, dims: Vec<String>, dtype: DType, cells: Vec<u8>) -> Result<Operand> {

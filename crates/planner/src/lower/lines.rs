@@ -13,6 +13,7 @@ use super::{
     broadcast::{Argument, Term},
     coordinates::{float_bytes, index, index_of, since_epoch},
     regrid::{Axis, List},
+    runs::Runs,
 };
 use crate::{
     graph::{Frame, Id},
@@ -24,6 +25,11 @@ use crate::{
     value::Value,
 };
 
+/// With more cells than this in all its pools, each is better off as a line of its own.
+const POOLED_CELLS: u64 = 1 << 22;
+/// The most places that a plan lists for that.
+const LISTED_PLACES: u64 = 1 << 20;
+
 /// A function of lines, and the dimensions that it takes and gives.
 pub struct OverLines {
     pub kind: LineKind,
@@ -33,15 +39,22 @@ pub struct OverLines {
     pub along: Vec<usize>,
     /// Those of a line's results, in the kernel's order.
     pub results: Vec<Axis>,
+    /// Those of the first axis that a line spans, if it does not span all of that.
+    pub runs: Option<Runs>,
 }
 
 impl Lowering<'_> {
     /// The results, whose axes come after the array's others. They lie on a grid whose tiles span
     /// the lines, which suits nothing else, so the caller must move them.
     pub(super) fn over_lines(&mut self, value: &Value, over: OverLines) -> Result<Value> {
-        let OverLines { kind, mut inputs, along, results } = over;
+        let OverLines { kind, mut inputs, along, results, runs } = over;
         let (schema, mut grid) = (&value.schema, value.stored("be reduced")?);
-        let line = Vec::from_iter(along.iter().map(|&axis| schema.region.len(axis)));
+        let mut line = Vec::from_iter(along.iter().map(|&axis| schema.region.len(axis)));
+        let (mut reached, origin) = (schema.region.clone(), schema.region.0[along[0]].start);
+        if let Some(runs) = &runs {
+            let reach = runs.reach(self.graph.layout(grid).cuts[along[0]].tile);
+            (reached.0[along[0]].end, line[0]) = (origin + reach.min(line[0]), runs.width());
+        }
         let made = Vec::from_iter(results.iter().map(|axis| axis.cells.end));
         check_line(Region::of_shape(&line).cells())?;
         let (count, most) = (Region::of_shape(&made).cells(), limits::LINE_RESULTS);
@@ -53,9 +66,16 @@ impl Lowering<'_> {
         for input in &mut inputs[usize::from(matches!(kind, LineKind::IntegerBins { .. }))..] {
             *input = frame.cast(*input, types::inexact(frame.dtype(*input)))?;
         }
-        let size = frame.dtype(inputs[0]).size() as u64;
+        // The cells that are fetched may be wider than those that are made from them.
+        let is_fetched = |&id: &Id| match frame.graph.operators[id].action {
+            Action::Gather(_) => frame.is_filled_by(id),
+            _ => !frame.graph.is_elementwise(id),
+        };
+        let below = inputs.iter().flat_map(|&input| frame.graph.elementwise_below(input));
+        let sizes = below.filter(is_fetched).chain([inputs[0]]).map(|id| frame.dtype(id).size());
+        let size = sizes.fold(1, usize::max) as u64;
         let cuts = self.graph.layout(grid).cuts.clone();
-        let mut columns = Columns { cuts, cells: &schema.region, along: &along };
+        let mut columns = Columns { cuts, cells: &reached, along: &along };
         if let Some(cuts) = columns.narrowed(&across, size) {
             grid = self.graph.add_cuts(grid, cuts.clone(), &schema.region, 0);
             self.store_on(grid, &schema.region, &mut inputs)?;
@@ -67,11 +87,13 @@ impl Lowering<'_> {
         let padded = |lengths: &[u64]| [&vec![1; rank - lengths.len()], lengths].concat();
         let with = |lengths: &[u64]| -> Region {
             let face = across.iter().map(|&axis| schema.region.0[axis].clone());
+            let face = face.chain(runs.iter().map(|runs| 0..runs.count()));
             face.chain(padded(lengths).into_iter().map(|len| 0..len)).collect()
         };
         let (mut cuts, both) = (columns.face(&across, count), with(&line).hull(&with(&made)));
         let whole = |&len: &u64| Cut { chunk: len, brick: len, tile: len };
-        cuts.extend(both.shape()[across.len()..].iter().map(whole));
+        cuts.extend(runs.iter().map(|_| whole(&1)));
+        cuts.extend(both.shape()[cuts.len()..].iter().map(whole));
         let grid = Some(self.graph.add_cuts(grid, cuts, &both, 0));
         let mut indices = Vec::from_iter(schema.region.start().into_iter().map(Index::Fixed));
         for (axis, &own) in across.iter().enumerate() {
@@ -79,6 +101,9 @@ impl Lowering<'_> {
         }
         for (axis, &own) in (both.rank() - line.len()..).zip(&along) {
             indices[own] = Index::Along { axis, offset: schema.region.0[own].start as i64 };
+        }
+        if let Some(runs) = &runs {
+            indices[along[0]] = runs.index(origin, across.len(), both.rank() - line.len());
         }
         let most = limits::DIMS;
         ensure!(both.rank() <= most, Invalid, "the result would need over {most} dimensions");
@@ -88,6 +113,7 @@ impl Lowering<'_> {
             LineKind::Sparse | LineKind::Crossings { .. } => types::fractional(schema.dtype),
             _ => DType::Float64,
         };
+        let kind = if let Some(runs) = &runs { runs.each(kind) } else { kind };
         let lines = Lines { kind, results: padded(&made) };
         let operator = frame.add(Action::Lines(lines), &inputs, dtype)?;
 
@@ -95,13 +121,15 @@ impl Lowering<'_> {
         along.iter().for_each(|&axis| result.labels.drop_along(&schema.dims[axis]));
         let unused = rank - made.len();
         let dims = across.iter().map(|&axis| schema.dims[axis].clone());
+        let dims = dims.chain(runs.iter().map(|runs| runs.dim.clone()));
         let dims =
             dims.chain(vec![String::new(); unused]).chain(results.into_iter().map(|it| it.dim));
         result.schema.dims = dims.collect();
         result.schema.region = with(&made);
-        result.schema.chunks =
-            across.iter().map(|&it| schema.chunks[it]).chain(padded(&made)).collect();
-        result.schema.dropped = (((1u32 << unused) - 1) << across.len()) as u8;
+        let chunks =
+            across.iter().map(|&it| schema.chunks[it]).chain(runs.iter().map(|it| it.chunk));
+        result.schema.chunks = chunks.chain(padded(&made)).collect();
+        result.schema.dropped = (((1u32 << unused) - 1) << (both.rank() - rank)) as u8;
         for (axis, &own) in across.iter().enumerate() {
             result.uncut.0[axis] = value.uncut.0[own].clone();
         }
@@ -131,6 +159,9 @@ impl Lowering<'_> {
         at: usize,
     ) -> Result<Value> {
         let mut axes = Axis::all(results);
+        for axis in axes.iter_mut().filter(|axis| of.schema.axis(&axis.dim).is_err()) {
+            *axis = Axis::new(&axis.dim, axis.cells.end - axis.cells.start);
+        }
         axes.sort_by_key(|axis| (axis.dim != first, of.schema.axis(&axis.dim).unwrap_or(at)));
         self.reshaped(results, axes)
     }
@@ -139,15 +170,18 @@ impl Lowering<'_> {
     fn by_pool(
         &mut self,
         value: &Value,
-        (along, groups): (Vec<usize>, Option<Groups>),
+        (mut along, groups, runs): (Vec<usize>, Option<Groups>, Option<Runs>),
         (labels, count): (Coord, usize),
         kind: LineKind,
     ) -> Result<Value> {
         let mut coords = Vec::from_iter(groups.map(|it| (it.of_results(), it.results().len())));
         let (first, at) = (labels.name.clone(), along[along.len() - 1]);
         coords.push((labels, count));
-        let results = coords.iter().map(|(it, len)| Axis::new(&it.name, *len as u64)).collect();
-        let over = OverLines { kind, inputs: vec![value.operator], along, results };
+        let apart = usize::from(runs.is_some());
+        along.rotate_right(apart);
+        let results =
+            coords[apart..].iter().map(|(it, len)| Axis::new(&it.name, *len as u64)).collect();
+        let over = OverLines { kind, inputs: vec![value.operator], along, results, runs };
         let mut results = self.over_lines(value, over)?;
         coords.into_iter().for_each(|(coord, len)| results.labels.insert(coord, len as u64));
         self.arranged(&results, value, &first, at)
@@ -172,13 +206,27 @@ impl Lowering<'_> {
             along.sort_by_key(|own| own == axis);
         }
         let lengths = along.iter().map(|&axis| value.schema.region.len(axis));
-        check_line(lengths.fold(window, u64::saturating_mul))?;
+        let (cells, len) = (
+            lengths.fold(window, u64::saturating_mul),
+            value.schema.region.len(along[along.len() - 1]),
+        );
         let before = if center { window / 2 } else { window - 1 };
         let after = window - 1 - before;
-        let pools = groups.as_ref().map(|it| Pools { groups: it.places().into(), before, after });
+        let mut pools =
+            groups.as_ref().map(|it| Pools { groups: it.places().into(), before, after });
+        let places = len.saturating_mul(window);
+        let apart = groups.as_ref().zip(pools.as_ref());
+        let apart = apart.filter(|_| cells > POOLED_CELLS && places <= LISTED_PLACES);
+        let runs = apart.map(|(it, pools)| Runs::of_pools(&it.name, pools, it.results().len()));
+        // Each line is as long as the longest, so very uneven pools stay together.
+        let runs = runs.filter(|runs| runs.count() * runs.width() <= 16 * LISTED_PLACES);
+        match runs {
+            Some(_) => pools = None,
+            None => check_line(cells)?,
+        }
         let labels = index("quantile", DType::Float64, float_bytes(q.iter().copied()));
         let kind = LineKind::Quantiles { q: q.clone(), method, pools };
-        self.by_pool(value, (along, groups), (labels, q.len()), kind)
+        self.by_pool(value, (along, groups, runs), (labels, q.len()), kind)
     }
 
     pub(super) fn polyfit(
@@ -202,7 +250,7 @@ impl Lowering<'_> {
         let powers = (0..=degree as i64).rev().flat_map(i64::to_le_bytes).collect();
         let labels = (index("degree", DType::Int64, powers), degree + 1);
         let kind = LineKind::Fit { degree, x: x.into(), pools };
-        let mut fit = self.by_pool(value, (vec![axis], groups), labels, kind)?;
+        let mut fit = self.by_pool(value, (vec![axis], groups, None), labels, kind)?;
         fit.labels.attrs = Scale::of(&along.attrs).of_fit().into();
         Ok(fit)
     }
@@ -234,8 +282,10 @@ impl Lowering<'_> {
             attrs = Arc::new(coord.attrs);
         }
         let (kind, inputs) = (LineKind::Extreme { greatest, labels }, vec![value.operator]);
-        let found =
-            self.over_lines(value, OverLines { kind, inputs, along, results: Vec::new() })?;
+        let found = self.over_lines(
+            value,
+            OverLines { kind, inputs, along, results: Vec::new(), runs: None },
+        )?;
         let mut found = self.reshaped(&found, Axis::all(&found))?;
         found.labels.attrs = attrs;
         self.unary(found, Function::Cast(dtype))
@@ -264,7 +314,7 @@ impl Lowering<'_> {
             inputs.push(frame.cells(term)?);
         }
         let (at, results) = (along[0], to.iter().map(|(dim, len)| Axis::new(dim, *len)).collect());
-        let over = OverLines { kind: LineKind::Sparse, inputs, along, results };
+        let over = OverLines { kind: LineKind::Sparse, inputs, along, results, runs: None };
         let results = self.over_lines(&value, over)?;
         self.arranged(&results, &value, "", at)
     }
@@ -288,6 +338,7 @@ impl Lowering<'_> {
             inputs: vec![value.operator, frame.cells(along)?],
             along: vec![axis],
             results: vec![Axis::new(&name, len)],
+            runs: None,
         };
         let results = self.over_lines(&value, over)?;
         let sorted = self.arranged(&results, &value, "", axis)?;
@@ -334,9 +385,7 @@ impl Frame<'_> {
         for (operator, mut spread) in operators.iter_mut().zip(spread) {
             let below = self.graph.elementwise_below(spread);
             let has_list = |&id: &Id| match &self.graph.operators[id].action {
-                Action::Gather(it) => {
-                    it.indices.iter().any(|it| matches!(it, Index::Lookup { .. }))
-                }
+                Action::Gather(it) => it.indices.iter().any(Index::is_list),
                 _ => false,
             };
             // One function of one array takes about what its stored copy would.
@@ -375,7 +424,7 @@ fn check_line(cells: u64) -> Result<()> {
     ensure!(
         cells <= limits::LINE_CELLS,
         Invalid,
-        "each result would need {cells} cells at once, past the limit of {}; reduce over fewer \
+        "a line would need {cells} cells at once, past the limit of {}; reduce over fewer \
          dimensions, or select less",
         limits::LINE_CELLS
     );

@@ -15,6 +15,7 @@ mod reductions;
 mod regrid;
 mod relabel;
 mod running;
+mod runs;
 mod scans;
 mod select;
 mod senses;

@@ -52,7 +52,7 @@ impl Lowering<'_> {
         by: Option<&str>,
         totals: impl FnOnce(&mut Frame, &[Along]) -> Result<Id>,
     ) -> Result<Value> {
-        let layout = &self.graph.layout(value.stored("be reduced")?).clone();
+        value.stored("be reduced")?;
         let groups = by.map(|by| Groups::new(&value, by)).transpose()?;
         let dims = match &groups {
             _ if !dims.is_empty() => dims.to_vec(),
@@ -84,13 +84,13 @@ impl Lowering<'_> {
         let mut operator = totals(&mut frame, &axes)?;
         if let Some(groups) = &groups {
             operator = frame.with_empty_periods(operator, groups.axis, &groups.results())?;
-            check_room(layout, &frame.region, groups)?;
+            check_room(frame.graph.layout_of(operator), &frame.region, groups)?;
             value.labels.insert(groups.of_results(), frame.region.len(groups.axis));
         }
         for Along { axis, .. } in axes {
             value.uncut.0[axis] = frame.region.0[axis].clone();
         }
-        value.schema.region = frame.region;
+        (value.grid, value.schema.region) = (frame.grid, frame.region);
         Ok(value.with(&self.graph, operator))
     }
 }
@@ -113,15 +113,9 @@ pub fn check_min_count(region: &Region, axes: &[Along], min_count: u64) -> Resul
     Ok(())
 }
 
-/// With its empty periods, a result can be longer than its source, whose layout it has to keep.
+/// With its empty periods, a result can be longer than its source.
 fn check_room(layout: &Layout, region: &Region, groups: &Groups) -> Result<()> {
-    let (dim, periods) = (&groups.dim, region.len(groups.axis));
-    ensure!(
-        layout.numbers(region),
-        Invalid,
-        "the result has {periods} periods with the empty ones, and {dim:?} cannot grow so long; \
-         upload or import the array with that dimension named \"time\", or take longer periods"
-    );
+    let periods = region.len(groups.axis);
     let bricks = layout.positions(region).cells();
     ensure!(
         bricks <= limits::BRICKS,
@@ -180,6 +174,12 @@ impl Frame<'_> {
         }
         let start = self.region.0[axis].start;
         self.region.0[axis].end = start + results.len() as u64;
+        let grid = self.grid.expect("only stored cells are reduced");
+        let layout = self.graph.layout(grid);
+        if !layout.numbers(&self.region) {
+            let (cuts, time) = (layout.cuts.clone(), layout.time_axis);
+            self.grid = Some(self.graph.add_cuts(grid, cuts, &self.region, time));
+        }
         // An empty period looks up the total before it, which is near at hand, and is then masked.
         let places = results.iter().scan(0, |latest, group| {
             *latest = group.unwrap_or(*latest);

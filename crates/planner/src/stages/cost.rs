@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use halocline_core::{Action, DType, Function, Layout, Operator, Reach, StencilKind, Table};
+use halocline_core::{Action, DType, Function, Operator, Reach, StencilKind, Table};
 use halocline_kernels::Named;
 
 use super::{can_overflow, traffic};
@@ -42,6 +42,8 @@ pub struct Costs {
     /// The part of its inputs that a replica computes a second time, for the bricks' totals or
     /// boundaries.
     pub repeat: f64,
+    /// The bytes of other bricks that it holds while one is made.
+    pub held: u64,
     /// Whether it may be stored: it ends a step that is not elementwise, or it follows one and has
     /// several users, each of which would otherwise compute it and all the elementwise steps before it.
     pub may_store: bool,
@@ -53,12 +55,7 @@ pub struct Costs {
 pub struct Model(pub Vec<Costs>);
 
 impl Model {
-    pub fn new<'a>(
-        graph: &Graph,
-        operators: &BTreeMap<Id, Operator>,
-        layout: impl Fn(Id) -> &'a Layout,
-        copies: u32,
-    ) -> Self {
+    pub fn new(graph: &Graph, operators: &BTreeMap<Id, Operator>, copies: u32) -> Self {
         let mut all = vec![Costs::default(); graph.operators.len()];
         let (mut users, mut follows_exchange) = (vec![0; all.len()], vec![false; all.len()]);
         for (&id, operator) in operators {
@@ -78,7 +75,8 @@ impl Model {
                 compute: operator.reads().cells() as f64 * each_cell(operator),
                 store: STAGE + bytes * WRITE_BYTE,
                 read: bytes * READ_BYTE,
-                repeat: traffic::summarised(operator, layout(id)) / f64::from(copies),
+                repeat: traffic::summarised(operator, graph.layout_of(id)) / f64::from(copies),
+                held: traffic::held_bytes(operator, &graph.layout_of(id).cuts),
                 may_store: operator.exchanges() || graph.endings.contains(&id) || is_shared,
                 must_store: can_overflow(operator, graph),
             };

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use halocline_core::{Action, Operator};
 
-use super::{cost::Model, gathered};
+use super::{cost::Model, gathered, traffic::USUAL_HELD};
 use crate::graph::Id;
 
 /// Scans, stencils and reductions in one stage. Each holds a carry or a halo while a brick is made.
@@ -72,6 +72,12 @@ impl Cut<'_> {
         self.below(top).into_iter().filter(runs).collect()
     }
 
+    /// Whether one stage cannot have all these exchanges.
+    fn are_too_many(&self, exchanges: &[Id]) -> bool {
+        let held = exchanges.iter().map(|&id| self.model.0[id].held).fold(0, u64::saturating_add);
+        exchanges.len() > if held > USUAL_HELD { 1 } else { EXCHANGES }
+    }
+
     /// The result, what is gathered, sums that can overflow, and reductions below other exchanges.
     fn store_what_must_be(&mut self) {
         let mut is_exchanged = vec![false; self.is_stored.len()];
@@ -90,7 +96,7 @@ impl Cut<'_> {
 
     fn keep_stages_short(&mut self) {
         for &top in self.operators.keys() {
-            while self.exchanges(top).len() > EXCHANGES {
+            while self.are_too_many(&self.exchanges(top)) {
                 let is_free =
                     |&id: &Id| id != top && self.model.0[id].may_store && !self.is_stored[id];
                 let inner = self.below(top).into_iter().filter(is_free);
@@ -107,7 +113,7 @@ impl Cut<'_> {
 
     fn stage_cost(&self, root: Id) -> f64 {
         let (costs, exchanges) = (&self.model.0, self.exchanges(root));
-        if exchanges.len() > EXCHANGES {
+        if self.are_too_many(&exchanges) {
             return f64::INFINITY;
         }
         let inputs = |top: Id| -> f64 {

@@ -3,6 +3,7 @@
 mod cost;
 mod cut;
 mod explain;
+mod fit;
 mod stack;
 mod traffic;
 
@@ -23,19 +24,21 @@ use crate::{
 
 /// The formulas that make a value, and the step that asked for each of their operators and layers.
 pub fn write(
-    graph: &Graph,
+    mut graph: Graph,
     result: &Value,
     sources: &[Source],
     copies: u32,
 ) -> Result<(Vec<Formula>, Vec<Vec<usize>>)> {
-    let (operators, region) = (needed(graph, result), &result.schema.region);
+    let (mut operators, region) = (needed(&graph, result), &result.schema.region);
+    for (&id, operator) in &operators {
+        traffic::check_halo(operator, &graph, graph.layout_of(id))?;
+    }
+    let model = cost::Model::new(&graph, &operators, copies);
+    let mut stored = cut::choose(&model, &operators);
+    fit::fit(&mut graph, &mut operators, &mut stored);
     let grid = |id: Id| graph.grids[id].expect("it has met a stored array");
-    let layout = |id: Id| graph.layout(grid(id));
-    let blocks = operators.values().filter(|it| matches!(it.action, Action::Blocks(_)));
-    let finer = Vec::from_iter(blocks.flat_map(|it| graph.elementwise_below(it.inputs[0])));
-    for (&id, operator) in operators.iter().filter(|(id, _)| !finer.contains(id)) {
-        traffic::check_halo(operator, graph, layout(id))?;
-        traffic::check_carry(operator, layout(id))?;
+    let (layout, finer) = (|id: Id| graph.layout_of(id), finer(&graph, &operators));
+    for (&id, operator) in operators.iter().filter(|(id, _)| !finer.contains_key(id)) {
         graph.check_take(operator, layout(id))?;
         let most = limits::BRICKS;
         let bricks = layout(id).positions(&operator.wanted).cells();
@@ -45,7 +48,6 @@ pub fn write(
             "a result would have {bricks} bricks, past the limit of {most}"
         );
     }
-    let stored = cut::choose(&cost::Model::new(graph, &operators, layout, copies), &operators);
     let (mut formulas, mut steps) = (Vec::new(), Vec::new());
     let stage = |id: &Id| stored.binary_search(id).ok();
     for &root in &stored {
@@ -88,6 +90,18 @@ pub fn write(
     }
     graph::check_size(0, postcard::experimental::serialized_size(&formulas)? as u64)?;
     Ok((formulas, steps))
+}
+
+/// The operators that lie below blocks, each with the lengths of those.
+fn finer(graph: &Graph, operators: &BTreeMap<Id, Operator>) -> BTreeMap<Id, Vec<u64>> {
+    let mut finer = BTreeMap::new();
+    for Operator { action, inputs, .. } in operators.values() {
+        if let Action::Blocks(blocks) = action {
+            let below = graph.elementwise_below(inputs[0]).into_iter();
+            finer.extend(below.map(|id| (id, blocks.windows.clone())));
+        }
+    }
+    finer
 }
 
 /// The operator that reads what a stage stored.

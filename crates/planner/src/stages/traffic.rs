@@ -1,26 +1,27 @@
 //! What an operator needs of other bricks, estimated from one whole brick.
 
 use halocline_core::{
-    Action, Layout, Operator, Reach, Region, Result, Scan, ScanKind, Stencil, StencilKind, Table,
-    ensure, limits,
+    Action, Cut, Layout, Operator, Reach, Region, Result, Scan, ScanKind, Stencil, StencilKind,
+    Table, ensure, limits,
 };
 
 use crate::graph::Graph;
 
 /// Bytes of one cell of a carry or a total.
 const TOTAL_BYTES: f64 = 8.0;
-/// The largest carry into one brick, which travels in one message.
-const CARRY_BYTES: u64 = 96 << 20;
+/// The most that a stage's exchanges are meant to hold for one brick. A node may hold that three
+/// times over: for its output, for a total or a boundary, and as a witness.
+pub const USUAL_HELD: u64 = 64 << 20;
 
 /// The lengths of a whole brick, clipped to a region.
-fn brick(layout: &Layout, region: &Region) -> Region {
-    let clipped = region.0.iter().zip(&layout.cuts);
+fn brick(cuts: &[Cut], region: &Region) -> Region {
+    let clipped = region.0.iter().zip(cuts);
     clipped.map(|(range, cut)| range.start..range.end.min(range.start + cut.brick)).collect()
 }
 
 /// The cells of other bricks that one brick of a stencil takes.
-fn halo_cells(reaches: &[Reach], reads: &Region, layout: &Layout) -> u64 {
-    let inner = brick(layout, reads);
+fn halo_cells(reaches: &[Reach], reads: &Region, cuts: &[Cut]) -> u64 {
+    let inner = brick(cuts, reads);
     let mut outer = inner.shape();
     for &Reach { axis, before, after, .. } in reaches {
         outer[axis] = reads.len(axis).min(outer[axis] + before + after);
@@ -30,14 +31,14 @@ fn halo_cells(reaches: &[Reach], reads: &Region, layout: &Layout) -> u64 {
 
 /// Whether a stencil of floats sends little: no more than a few scans do, or a small part of a brick.
 pub fn has_thin_halo(reach: Reach, reads: &Region, layout: &Layout) -> bool {
-    let (halo, brick) = (halo_cells(&[reach], reads, layout), brick(layout, reads));
+    let (halo, brick) = (halo_cells(&[reach], reads, &layout.cuts), brick(&layout.cuts, reads));
     let face = brick.cells() / brick.len(reach.axis);
     halo <= (8 * face).max(brick.cells() / 8) && has_room(&[reach], reads, layout)
 }
 
-/// Whether a stencil's halo is within the limit, whatever its type.
+/// Whether a stencil's halo fits in a stage, whatever its type.
 pub fn has_room(reaches: &[Reach], reads: &Region, layout: &Layout) -> bool {
-    halo_cells(reaches, reads, layout) <= limits::HALO_BYTES / size_of::<f64>() as u64
+    halo_cells(reaches, reads, &layout.cuts) <= USUAL_HELD / size_of::<f64>() as u64
 }
 
 /// What one tile holds of a rolling window that goes round its axis more than once, or that has
@@ -67,7 +68,7 @@ fn unrolled_bytes(stencil: &Stencil, reads: &Region, layout: &Layout) -> u64 {
 pub fn check_halo(operator: &Operator, graph: &Graph, layout: &Layout) -> Result<()> {
     let Action::Stencil(stencil) = &operator.action else { return Ok(()) };
     let size = graph.operators[operator.inputs[0]].dtype.size() as u64;
-    let bytes = halo_cells(&stencil.reaches, &operator.reads(), layout).saturating_mul(size);
+    let bytes = halo_cells(&stencil.reaches, &operator.reads(), &layout.cuts).saturating_mul(size);
     let bytes = bytes.max(unrolled_bytes(stencil, &operator.reads(), layout));
     ensure!(
         bytes <= limits::HALO_BYTES,
@@ -80,25 +81,26 @@ pub fn check_halo(operator: &Operator, graph: &Graph, layout: &Layout) -> Result
     Ok(())
 }
 
-/// Refuses a scan whose carries would not fit in a message.
-pub fn check_carry(operator: &Operator, layout: &Layout) -> Result<()> {
-    let Action::Scan(Scan { kind, axis, .. }) = operator.action else { return Ok(()) };
-    let reads = operator.reads();
-    let size = match kind {
-        ScanKind::Sum { .. } => TOTAL_BYTES as u64,
-        ScanKind::Product { .. } | ScanKind::Decay { .. } => 2 * TOTAL_BYTES as u64,
-        _ => operator.dtype.size() as u64,
-    };
-    let bytes = brick(layout, &reads).with(axis, 0..1).cells() * size;
-    ensure!(
-        bytes <= CARRY_BYTES || layout.positions(&reads).len(axis) == 1,
-        Invalid,
-        "the scan is too wide for this array: each brick would need a carry of {} MiB, past the \
-         limit of {} MiB; select less of the other dimensions",
-        bytes.div_ceil(1 << 20),
-        CARRY_BYTES >> 20
-    );
-    Ok(())
+/// About the bytes of an operator's halos, carry or results for one brick.
+pub fn held_bytes(operator: &Operator, cuts: &[Cut]) -> u64 {
+    let (reads, size) = (operator.reads(), operator.dtype.size() as u64);
+    match operator.action {
+        Action::Stencil(ref stencil) => {
+            halo_cells(&stencil.reaches, &reads, cuts).saturating_mul(size)
+        }
+        Action::Scan(Scan { kind, axis, .. }) if cuts[axis].bricks(&reads.0[axis]).count() > 1 => {
+            let size = match kind {
+                ScanKind::Sum { .. } => TOTAL_BYTES as u64,
+                ScanKind::Product { .. } | ScanKind::Decay { .. } => 2 * TOTAL_BYTES as u64,
+                _ => size,
+            };
+            // With its carry comes its own total, or that of the piece before it.
+            2 * brick(cuts, &reads).with(axis, 0..1).cells() * size
+        }
+        // Results count for half, since no total or boundary is made from them.
+        Action::Reduce(_) => brick(cuts, &operator.wanted).cells() * size / 2,
+        _ => 0,
+    }
 }
 
 /// The part of an operator's input that is computed for other bricks' sake.
@@ -144,7 +146,7 @@ pub fn bytes_sent(operator: &Operator, input: usize, layout: &Layout) -> f64 {
             margin * reads.cells() as f64 * input as f64
         }
         Action::Gather(gather) if matches!(gather.table, Table::Stored(_)) => {
-            let one = brick(layout, &reads);
+            let one = brick(&layout.cuts, &reads);
             let taken = gather.project(&one).cells().min(one.cells()) as f64;
             taken * reads.cells() as f64 / one.cells() as f64 * operator.dtype.size() as f64
         }

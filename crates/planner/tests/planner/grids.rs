@@ -106,7 +106,7 @@ fn a_very_long_line_has_few_others_beside_it() {
     let key = |nth| json!({"of": {"step": nth}, "dim": format!("key{nth}"), "edges": [0, 1, 2, 3]});
     for last in [
         json!({"op": "quantile", "q": [0.5]}),
-        json!({"op": "bins", "fold": "mean", "keys": Vec::from_iter((0..6).map(key))}),
+        json!({"op": "bins", "fold": "mean", "keys": Vec::from_iter((0..7).map(key))}),
     ] {
         let steps = [&terms[..], &[last]].concat();
         let formulas = planned(&sources, &steps.into()).unwrap().formulas;
@@ -116,9 +116,6 @@ fn a_very_long_line_has_few_others_beside_it() {
         let tiles = lines.operators.iter().map(|it| layout.tiling(&it.wanted).largest_tile());
         assert!(tiles.sum::<u64>() <= 1 << 26);
     }
-    terms.push(json!({"op": "bins", "fold": "mean", "keys": Vec::from_iter((0..7).map(key))}));
-    let refusal = planned(&sources, &terms.into()).unwrap_err();
-    assert!(refusal.message.contains("past the limit of 6291456 for 7 keys"), "{refusal}");
 }
 
 #[test]

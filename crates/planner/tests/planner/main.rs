@@ -1,9 +1,9 @@
 //! The planner's stages, labels and refusals. The bits of its formulas are checked on clusters.
 
 mod drawn;
+mod fits;
 mod grids;
 mod labels;
-mod open;
 mod refusals;
 mod stages;
 

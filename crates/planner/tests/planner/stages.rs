@@ -1,6 +1,6 @@
 //! Where plans are cut, and how much they read.
 
-use halocline_core::{Action, DType, Layout, Region};
+use halocline_core::{Action, DType, Region};
 use halocline_planner::{Source, describe};
 use serde_json::{Value, json};
 
@@ -173,24 +173,4 @@ fn an_iterated_stencil_repeats_no_earlier_stage() {
     }
     let stages = stages(&sea(), plan.into());
     assert_eq!(stages.concat().matches("add").count(), 80, "{stages:#?}");
-}
-
-/// An array whose bricks are so thin along `member` that a sum's carry takes over 96 MiB.
-pub fn ensemble() -> Source {
-    let dims = [("time", 256), ("member", 8), ("depth", 64), ("lat", 32), ("lon", 32)];
-    let mut source = array("x", DType::Int8, &dims);
-    source.schema.chunks = vec![8, 1, 8, 32, 32];
-    source.layout = Layout::choose(&source.schema, 64 << 20, 20);
-    source
-}
-
-#[test]
-fn a_carry_past_the_limit_is_refused_before_any_work() {
-    let source = ensemble();
-    let refusal = |dim| {
-        let steps = json!([{"op": "cumsum", "dim": dim}]);
-        planned(std::slice::from_ref(&source), &steps).err().map(|error| error.message)
-    };
-    assert!(refusal("member").unwrap().contains("past the limit of 96 MiB"));
-    assert_eq!(refusal("time"), None);
 }

@@ -1,8 +1,8 @@
-//! About how much memory a brick's carries, halos, tables and schedule will take.
+//! About how much memory a brick's carries, halos, tables, totals and schedule will take.
 
 use halocline_core::{Action, BrickId, Operator};
 
-use super::tables::Tables;
+use super::{portions, tables::Tables};
 use crate::worker::plan::FormulaPlan;
 
 /// About what a schedule holds for each tile of each operator.
@@ -27,7 +27,10 @@ pub fn input_bytes(plan: &FormulaPlan, tables: &Tables, brick: BrickId, goals: &
                 let margin = stencil.window(domain, &cells).outer.cells() - cells.cells();
                 margin * plan.formula().input_of(operator).dtype.size() as u64
             }
-            Action::Reduce(_) => cells.cells() * dtype.size() as u64,
+            Action::Reduce(reduce) => {
+                cells.cells() * dtype.size() as u64
+                    + portions::in_flight(plan, operator, reduce, &cells).1
+            }
         };
         Some(supplied + plan.layout().tiling(&cells).positions().cells() * STEP_BYTES)
     };

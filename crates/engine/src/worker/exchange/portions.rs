@@ -9,17 +9,46 @@ use std::{
     task::{Context, Poll},
 };
 
-use halocline_core::{Layout, Region, Result, error};
+use halocline_core::{Layout, Reduce, Region, Result, error};
 use halocline_kernels::{Reducer, Tally};
 use halocline_pass::Pass;
 
-use crate::wire::{Partial, Portion};
+use super::partials;
+use crate::{
+    wire::{Partial, Portion},
+    worker::plan::FormulaPlan,
+};
 
 /// A portion has about this many results.
 const PORTION_CELLS: u64 = 1 << 17;
 /// But it has at least as many groups as this many tiles have steps, because a tile is read again
 /// for each portion that it has members of.
 const PORTION_TILES: u64 = 4;
+
+/// A brick asks for this many portions at once, or fewer if their totals would pass these bytes.
+const PORTIONS_AT_ONCE: u64 = 8;
+const TOTALS_BYTES: u64 = 32 << 20;
+/// The totals that one portion is taken to hold at once, at most: those of a block of the tree.
+const TOTALS_A_PORTION: u64 = 8;
+
+/// How many of a brick's portions are under way at once, and the memory that their totals then take.
+///
+/// The totals lie on the nodes of the whole column, but those nodes' bricks ask as much of this one.
+pub fn in_flight(
+    plan: &FormulaPlan,
+    operator: usize,
+    reduce: &Reduce,
+    cells: &Region,
+) -> (usize, u64) {
+    let (layout, reads) = (plan.layout(), plan.operator(operator).reads());
+    let portions = divide(layout, reduce.axis, cells.0[reduce.axis].start, cells);
+    let results = portions.iter().map(|(_, boxes)| boxes.iter().map(Region::cells).sum());
+    let totals = layout.positions(&reads).len(reduce.axis).min(TOTALS_A_PORTION);
+    let size = partials::reducer(plan, operator, reduce).total_size().max(1);
+    let each = results.fold(1, u64::max) * size * totals;
+    let count = (TOTALS_BYTES / each).clamp(1, PORTIONS_AT_ONCE.min(portions.len() as u64));
+    (count as usize, count * each)
+}
 
 /// A portion's lanes, by their numbers in a brick, and its groups.
 pub fn ranges(portion: Portion) -> Result<(Range<usize>, Range<u32>)> {
@@ -121,6 +150,12 @@ impl Adding {
     /// Adds the pass that delivers the boxes of the latest brick, in order along the axis.
     pub fn push(&mut self, pass: Pass) {
         self.passes.push_back(pass);
+    }
+
+    /// About the most that its tallies take: the total, and as much again for unfinished subtrees.
+    pub fn tally_bytes(&self) -> u64 {
+        let columns: u64 = self.lanes.iter().map(|lane| lane.cells() / lane.len(self.axis)).sum();
+        2 * columns * self.groups.len() as u64 * self.reducer.total_size()
     }
 
     pub fn passes(&self) -> impl Iterator<Item = &Pass> {

@@ -24,8 +24,6 @@ use crate::{
     worker::inputs::{BrickInputs, Opened},
 };
 
-/// Portions that one brick asks for at once.
-const PORTIONS_AT_ONCE: usize = 8;
 /// A total is stored only if it has at most one in this many of the cells that went into it.
 const STORED_SHARE: u64 = 16;
 /// The most bricks that are added up at once: as many as a block of the tree has leaves.
@@ -73,7 +71,9 @@ impl<'a> ReduceOperator<'a> {
         };
         let layout = self.exchange.plan.layout();
         let portions = portions::divide(layout, self.reduce.axis, self.origin(), cells);
-        stream::iter(portions).map(ask).buffer_unordered(PORTIONS_AT_ONCE).try_concat().await
+        let (at_once, _) =
+            portions::in_flight(&self.exchange.plan, self.operator, self.reduce, cells);
+        stream::iter(portions).map(ask).buffer_unordered(at_once).try_concat().await
     }
 
     /// A brick's replicas, starting with the one that owns a block above it. They take turns at portions.
@@ -209,7 +209,7 @@ impl<'a> ReduceOperator<'a> {
             }
         }
         // One turn serves all the passes, so that the sums stay in the cache.
-        let bytes = adding.passes().map(pass_bytes).max().unwrap_or(0);
+        let bytes = adding.passes().map(pass_bytes).max().unwrap_or(0) + adding.tally_bytes();
         let (ready, advance) = (Adding::poll_ready, Adding::advance);
         let added = summarise(context, first, bytes, || adding, ready, advance).await?;
         let lanes = added.into_totals().into_iter().map(|lane| context.computed("total", lane));
