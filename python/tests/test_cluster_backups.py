@@ -214,17 +214,18 @@ def test_a_damaged_backup_is_refused_before_anything_is_restored(
     assert empty.client.jobs() == []
 
 
-def test_a_later_backup_mends_what_is_missing_and_can_find_what_is_damaged(old: Site) -> None:
+def test_a_later_backup_mends_what_is_missing_or_damaged(old: Site) -> None:
     shutil.copytree(old.folder / "vault", vault := old.path())
-    flip(victim := max(vault.glob("packs/*/*")))
-    url = f"file://{vault}"
-    assert str(victim) in refusal(old, "backup", url)
+    flip(max(vault.glob("packs/*/*")))
+    min(vault.glob("packs/*/*")).unlink()
+    url, (first,) = f"file://{vault}", vault.glob("backups/*.finished")
+    assert "damaged" in refusal(old, "restore-backup", url, "--check")
+    (vault / "backups/2-0.begun").touch()
     message = refusal(old, "restore-backup", url, "--check")
-    found = re.search(r"backup 2-\w+ .* is unfinished.* --backup (1-\w+)", message)
-    assert found, message
-    victim.unlink()
+    assert re.search(rf"backup 2-0 .* is unfinished.* --backup {first.stem}", message), message
     old.cluster.run("backup", url, "--verify")
-    old.cluster.run("restore-backup", url, "--check", "--backup", found[1])
+    old.cluster.run("restore-backup", url, "--check")
+    old.cluster.run("restore-backup", url, "--check", "--backup", first.stem)
 
 
 def test_only_an_administrator_may_and_only_in_the_allowed_places(old: Site) -> None:

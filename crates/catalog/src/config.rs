@@ -1,6 +1,6 @@
 //! What a node is told about the cluster when it starts.
 
-use std::{fmt::Debug, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, fmt::Debug, sync::Arc, time::Duration};
 
 use halocline_core::{Digest, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -54,6 +54,8 @@ pub struct Config {
     pub seeds: Vec<String>,
     /// Without one, as in a simulated cluster, founding needs no leave.
     pub permit: Option<Arc<dyn Permit>>,
+    /// This node's folders, each with the place where its file system is mounted.
+    pub mounts: BTreeMap<String, String>,
     /// The mark on this node's folder.
     pub format_mark: Arc<dyn FormatMark>,
     /// [`Digest::of`] the administrator's token.
@@ -83,6 +85,7 @@ impl Config {
             rack: None,
             seeds,
             permit: None,
+            mounts: BTreeMap::new(),
             format_mark: Arc::new(format::Newest),
             admin_token_hash,
             copies: 3,

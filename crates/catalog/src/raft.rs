@@ -3,6 +3,7 @@
 use halocline_core::{NodeId, Peer};
 use openraft::{BasicNode, TokioRuntime, type_config::alias};
 use openraft_rt::deterministic_rng::DeterministicRng;
+use serde::{Deserialize, Serialize};
 
 use crate::state::{Applied, Command};
 
@@ -33,6 +34,34 @@ pub(crate) fn generation_of(term: u64) -> u64 {
 
 pub(crate) fn first_term_of(generation: u64) -> u64 {
     generation << TERM_BITS
+}
+
+/// How far the voters raise their term when they restart without a leader. With pre-votes, a
+/// candidate that is cut off cannot have used nearly as many terms.
+pub(crate) const TERM_LEAP: u64 = 1 << 20;
+
+/// Where a log went on after such a restart. Only there can it have lost commits, as it does if
+/// most voters have old disks.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Leap {
+    /// The term of the first entry after it.
+    pub term: u64,
+    /// The last entry before it.
+    pub from: Position,
+}
+
+impl Leap {
+    /// The leap between two neighbouring entries, if there is one.
+    pub fn between(from: Position, next: Position) -> Option<Self> {
+        let (before, term) = (from.leader_id.term, next.leader_id.term);
+        (term >= before + TERM_LEAP && generation_of(term) == generation_of(before))
+            .then_some(Self { term, from })
+    }
+
+    /// Whether it proves that its log lacks a position.
+    pub fn skips(self, position: Position) -> bool {
+        self.from < position && position.leader_id.term < self.term
+    }
 }
 
 /// Converts one of the nodes that a [`Membership`] lists.

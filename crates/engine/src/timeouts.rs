@@ -111,7 +111,9 @@ pub const CHART_WATCH: Duration = seconds(5);
 
 /// How often a node that is waiting for witnesses looks whether the catalog has missed them.
 pub const WITNESS_POLL: Duration = millis(100);
-/// A chore is sent once, since a second would be done twice. After this long it goes to another node.
+/// A chore that the network may have lost is first sent again after this long.
+pub const CHORE_RESEND: Duration = seconds(10);
+/// After this long a chore goes to another node.
 pub const CHORE: Duration = seconds(600);
 /// The pause before a chore that has failed is given to another node.
 pub const CHORE_RETRY: Duration = millis(500);

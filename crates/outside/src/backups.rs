@@ -77,6 +77,10 @@ impl Depot for Gateway {
         })
     }
 
+    fn replace(&self, url: String, bytes: Bytes) -> BoxFuture<'static, Result<()>> {
+        self.at("write", url, |places, url| places.replace(url, bytes))
+    }
+
     fn names(&self, url: String) -> BoxFuture<'static, Result<Vec<String>>> {
         self.at("list", url, |places, url| {
             Ok(places.list(url)?.iter().map(|it| it.name.to_string_lossy().into()).collect())

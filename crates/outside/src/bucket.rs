@@ -275,6 +275,11 @@ impl Place for Bucket {
         self.open(path)?.map(read).transpose()
     }
 
+    fn replace(&self, path: &Path, bytes: Bytes) -> io::Result<()> {
+        let (key, mode) = (self.key(path)?, PutMode::Overwrite);
+        self.run(self.clients().writer.put_opts(&key, bytes.into(), mode.into())).map(drop)
+    }
+
     fn create(&self, path: &Path, bytes: Bytes) -> io::Result<bool> {
         let key = self.key(path)?;
         let put =

@@ -65,6 +65,31 @@ impl Folder {
         Ok(path.to_owned())
     }
 
+    /// Writes a draft, and has `name` give it its path. False if that finds the path taken.
+    fn write(
+        &self,
+        path: &Path,
+        bytes: &[u8],
+        name: fn(&Dir, &Path, &Path) -> io::Result<()>,
+    ) -> io::Result<bool> {
+        let (root, path) = self.enter(path)?;
+        self.check_writable(&path)?;
+        let folder = path.parent().unwrap_or(&path);
+        root.create_dir_all(folder)?;
+        let draft = folder.join(format!(".draft-{:x}", fastrand::u128(..)));
+        let mut file = root.create(&draft)?;
+        let written = file.write_all(bytes).and_then(|()| file.sync_all());
+        let named = written.and_then(|()| name(&root, &draft, &path));
+        if_there(root.remove_file(&draft))?;
+        for folder in folder.ancestors().filter(|folder| !folder.as_os_str().is_empty()) {
+            root.open(folder)?.sync_all()?;
+        }
+        match named {
+            Err(cause) if cause.kind() == io::ErrorKind::AlreadyExists => Ok(false),
+            named => named.map(|()| true),
+        }
+    }
+
     fn file(&self, path: &Path) -> io::Result<Option<File>> {
         let (root, path) = self.enter(path)?;
         if !if_there(root.metadata(&path))?.is_some_and(|found| found.is_file()) {
@@ -108,22 +133,11 @@ impl Place for Folder {
     }
 
     fn create(&self, path: &Path, bytes: Bytes) -> io::Result<bool> {
-        let (root, path) = self.enter(path)?;
-        self.check_writable(&path)?;
-        let folder = path.parent().unwrap_or(&path);
-        root.create_dir_all(folder)?;
-        let draft = folder.join(format!(".draft-{:x}", fastrand::u128(..)));
-        let mut file = root.create(&draft)?;
         // Unlike a rename, a link never replaces what is there.
-        let written = file.write_all(&bytes).and_then(|()| file.sync_all());
-        let linked = written.and_then(|()| root.hard_link(&draft, &root, &path));
-        root.remove_file(&draft)?;
-        for folder in folder.ancestors().filter(|folder| !folder.as_os_str().is_empty()) {
-            root.open(folder)?.sync_all()?;
-        }
-        match linked {
-            Err(cause) if cause.kind() == io::ErrorKind::AlreadyExists => Ok(false),
-            linked => linked.map(|()| true),
-        }
+        self.write(path, &bytes, |root, draft, path| root.hard_link(draft, root, path))
+    }
+
+    fn replace(&self, path: &Path, bytes: Bytes) -> io::Result<()> {
+        self.write(path, &bytes, |root, draft, path| root.rename(draft, root, path)).map(drop)
     }
 }

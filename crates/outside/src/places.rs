@@ -19,6 +19,9 @@ pub trait Place: Files {
     /// Makes a whole, durable file. False if there is one already, which is left as it is.
     fn create(&self, path: &Path, bytes: Bytes) -> io::Result<bool>;
 
+    /// Puts a whole, durable file in place of any that is there, in one step.
+    fn replace(&self, path: &Path, bytes: Bytes) -> io::Result<()>;
+
     /// A file that [`Self::create`] made, or its first so many bytes. Its state is not watched, since
     /// that may still change after it has appeared, though its bytes do not.
     fn read_made(&self, path: &Path, most_bytes: u64) -> io::Result<Option<Bytes>>;
@@ -118,6 +121,12 @@ impl Places {
         }
     }
 
+    /// See [`Place::replace`]. It is only for a backup's file that is known to be damaged.
+    pub fn replace(&self, url: &Path, bytes: Bytes) -> io::Result<()> {
+        self.check_writable(url)?;
+        self.find(url).and_then(|(allowed, path)| allowed.place.replace(path, bytes))
+    }
+
     /// A file that was [put](Self::put), or its first so many bytes.
     pub fn get(&self, url: &Path, most_bytes: u64) -> io::Result<Option<Bytes>> {
         self.find(url).and_then(|(allowed, path)| allowed.place.read_made(path, most_bytes))
@@ -201,6 +210,10 @@ mod tests {
     impl Place for Raced {
         fn create(&self, path: &Path, bytes: Bytes) -> io::Result<bool> {
             self.0.create(path, bytes)
+        }
+
+        fn replace(&self, path: &Path, bytes: Bytes) -> io::Result<()> {
+            self.0.replace(path, bytes)
         }
 
         fn read_made(&self, path: &Path, most_bytes: u64) -> io::Result<Option<Bytes>> {

@@ -94,6 +94,10 @@ impl Depot for Files {
         self.call(move |files| _ = files.entry(url).or_insert(bytes))
     }
 
+    fn replace(&self, url: String, bytes: Bytes) -> BoxFuture<'static, Result<()>> {
+        self.call(move |files| _ = files.insert(url, bytes))
+    }
+
     fn names(&self, url: String) -> BoxFuture<'static, Result<Vec<String>>> {
         self.call(move |files| {
             let within = files.keys().filter_map(|it| it.strip_prefix(&url)?.strip_prefix('/'));

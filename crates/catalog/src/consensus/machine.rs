@@ -19,7 +19,7 @@ use crate::{
     FormatMark,
     codec::{decode, encode},
     format,
-    raft::{Entry, Meta, Position, Types},
+    raft::{Entry, Leap, Meta, Position, Types},
     state::{Applied, State},
     timeouts,
 };
@@ -32,11 +32,14 @@ pub(crate) struct Metadata {
     pub state: State,
     pub applied: Option<Position>,
     pub membership: StoredMembershipOf<Types>,
+    /// The latest since the snapshot that this was loaded from. Nodes remember any earlier one.
+    pub leap: Option<Leap>,
 }
 
 impl Metadata {
     pub(super) fn apply(&mut self, entry: Entry) -> Result<Applied> {
-        self.applied = Some(entry.log_id);
+        let before = self.applied.replace(entry.log_id);
+        self.leap = before.and_then(|from| Leap::between(from, entry.log_id)).or(self.leap);
         match entry.payload {
             EntryPayload::Blank => Ok(Applied::Done),
             EntryPayload::Normal(command) => self.state.apply(command),
@@ -51,7 +54,7 @@ impl Metadata {
 impl Saved {
     fn metadata(&self) -> Result<Metadata> {
         let Meta { last_log_id: applied, last_membership: membership } = self.meta.clone();
-        Ok(Metadata { state: decode(&self.state)?, applied, membership })
+        Ok(Metadata { state: decode(&self.state)?, applied, membership, leap: None })
     }
 }
 
@@ -112,7 +115,7 @@ impl Machine {
 
     /// Saves metadata as the snapshot on disk.
     pub(super) async fn save_metadata(&self, metadata: Metadata) -> io::Result<Snapshot> {
-        let Metadata { state, applied, membership } = metadata;
+        let Metadata { state, applied, membership, .. } = metadata;
         let meta = Meta { last_log_id: applied, last_membership: membership };
         let snapshot = self.platform.workers.io(move || encode(&state)).await;
         self.save(meta.clone(), snapshot.clone()).await?;

@@ -24,14 +24,10 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{Voter, survey::Survey};
 use crate::{
     config::VOTERS,
-    raft::{Position, Vote},
+    raft::{Position, TERM_LEAP, Vote},
     timeouts,
     wire::{Message, Report, Request},
 };
-
-/// How far the voters raise their term. With pre-votes, a candidate that is cut off cannot have
-/// used nearly as many terms.
-const TERM_LEAP: u64 = 1 << 20;
 
 impl Voter {
     /// Returns once this node's own log holds all that it can ever have acknowledged.

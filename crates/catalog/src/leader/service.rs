@@ -20,7 +20,7 @@ use crate::{
     codec::{decode, encode},
     consensus::{Metadata, Voter},
     link::Link,
-    state::{AccessChange, Applied, Burden, Change, Command, RULES, State},
+    state::{AccessChange, Applied, Burden, Change, Command, RULES, State, change::Register},
     timeouts,
     wire::{LeaderRequest, Refusal, Roster, WrittenAndRead, read::Query},
 };
@@ -86,6 +86,9 @@ impl Service {
         ) {
             self.refuse_twin(&from).await?;
         }
+        if let LeaderRequest::Write(Change::Register(register)) = &leader_request {
+            self.check_newcomer(register).await?;
+        }
         let answer = match leader_request {
             LeaderRequest::Heartbeat(heartbeat) => {
                 Ok(encode(&self.answer_heartbeat(from.id, heartbeat).await?))
@@ -116,7 +119,8 @@ impl Service {
                 })
             }
         };
-        self.link.note_commit(self.voter.metadata().applied);
+        let Metadata { applied, leap, .. } = *self.voter.metadata();
+        self.link.note_commit(applied, leap);
         // A message has room for what goes around the answer too.
         let bytes = answer.as_ref().map_or(0, Bytes::len);
         ensure!(
@@ -155,6 +159,17 @@ impl Service {
             Some(addr) => self.link.check_vacated(node, addr).await,
             None => Ok(()),
         }
+    }
+
+    /// Refuses a registration that would displace a running node, or one whose disk is not mounted.
+    async fn check_newcomer(&self, Register { peer, attempt, info, .. }: &Register) -> Result<()> {
+        let is_taken = {
+            let (state, liveness) = (&self.voter.metadata().state, self.liveness.lock());
+            let Ok(holder) = state.find_node(&peer.addr) else { return Ok(()) };
+            state.check_mounts(peer.id, info, holder)?;
+            state.incarnation(holder).is_some() && !liveness.silent().contains(&holder)
+        };
+        if is_taken { self.link.check_claim(&peer.addr, *attempt).await } else { Ok(()) }
     }
 
     pub async fn confirm(&self, policy: impl Into<LinearizerOption>) -> Result<(), Refusal> {

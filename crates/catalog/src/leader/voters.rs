@@ -117,7 +117,7 @@ impl Service {
 
 /// Whether a node has room for a log, or has yet to measure its disk.
 pub(super) fn has_room(heartbeat: &Heartbeat) -> bool {
-    heartbeat.total_bytes == 0 || heartbeat.free_bytes >= LEAST_FREE_BYTES
+    heartbeat.total_bytes == 0 || heartbeat.catalog_free_bytes >= LEAST_FREE_BYTES
 }
 
 /// The first candidates that fill the empty seats and crowd no rack.
@@ -129,4 +129,16 @@ fn choose(candidates: Vec<u64>, mut seated: Vec<u64>, racks: &Racks<u64>) -> Vec
         }
     }
     seated[before..].iter().map(|&id| NodeId(id)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_log_needs_its_room_on_one_disk() {
+        let disks = Heartbeat { total_bytes: 1 << 30, free_bytes: 8 << 20, ..Heartbeat::default() };
+        assert!(!has_room(&Heartbeat { catalog_free_bytes: 1 << 20, ..disks.clone() }));
+        assert!(has_room(&Heartbeat { catalog_free_bytes: 4 << 20, ..disks }));
+    }
 }

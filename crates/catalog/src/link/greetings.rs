@@ -51,7 +51,7 @@ impl Link {
         }
         Greeting {
             from: self.me.clone(),
-            process: self.process,
+            attempt: self.attempt.load(Relaxed),
             cluster: self.cluster.get().copied(),
             founder: self.founder.initialized(),
             registered: self.registered.initialized(),
@@ -128,7 +128,7 @@ impl Link {
 
     /// Delivers a greeting, which may be another node's, and does not take in the answer.
     pub async fn say_hello(&self, addr: String, greeting: Greeting) -> Option<Greeting> {
-        let hello = envelope(&greeting.from.clone(), None, &Request::Hello(greeting));
+        let hello = envelope(&greeting.from.clone(), None, None, &Request::Hello(greeting));
         timeout(timeouts::GREETING, self.exchange(&addr, hello)).await.ok()?.ok()
     }
 

@@ -11,7 +11,7 @@ use crate::{
     config::Cluster,
     files,
     lineage::{Hold, Standing},
-    raft::Position,
+    raft::{Leap, Position},
 };
 
 pub(crate) const IDENTITY: &str = "identity";
@@ -32,12 +32,16 @@ impl Identity {
         let disk = platform.disk.clone();
         let save = move || {
             files::save(&*disk, IDENTITY, format, &self)?;
-            // The next draft takes this one's room, so that a full disk can still record a fence.
-            files::draft(&*disk, IDENTITY, &[&[0; SPARE_BYTES]]).ok();
+            keep_spare(&*disk);
             Ok(())
         };
         platform.workers.io(save).await
     }
+}
+
+/// The next draft takes this one's room, so that a full disk can still record a fence.
+fn keep_spare(disk: &dyn Disk) {
+    files::draft(disk, IDENTITY, &[&[0; SPARE_BYTES]]).ok();
 }
 
 /// What a node remembers of its cluster. The addresses let it find the cluster when every seed is
@@ -45,6 +49,9 @@ impl Identity {
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Memory {
     pub seen: Option<Position>,
+    /// The latest that it knows of in the log that has `seen`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub leap: Option<Leap>,
     pub voters: Vec<String>,
     pub addresses: BTreeSet<String>,
     /// The generation when this was saved. Catalog format 1 has it only here.
@@ -98,6 +105,9 @@ pub(super) async fn load(platform: &Platform, format: u32) -> Result<(Identity, 
             files::save(&*disk, IDENTITY, format, &identity)?;
         }
         take_notices(&*disk, format, &mut identity)?;
+        if format < crate::FORMAT {
+            keep_spare(&*disk);
+        }
         Ok((identity, memory))
     };
     platform.workers.io(load).await
@@ -113,7 +123,7 @@ fn drop_abandoned_branches(
     let standing = &mut identity.standing;
     if standing.hold == Some(Hold::Abandoned) && standing.provisional > 0 {
         ["log", "snapshot"].into_iter().try_for_each(|name| files::set_aside(disk, name))?;
-        (memory.seen, memory.voters) = (None, Vec::new());
+        (memory.seen, memory.leap, memory.voters) = (None, None, Vec::new());
         files::save(disk, MEMORY, format, memory)?;
         (standing.lineage, standing.provisional) = (standing.firm(), 0);
         files::save(disk, IDENTITY, format, identity)?;

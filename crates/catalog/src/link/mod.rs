@@ -12,7 +12,7 @@ mod route;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::atomic::AtomicUsize,
+    sync::atomic::{AtomicU64, AtomicUsize},
 };
 
 use bytes::Bytes;
@@ -34,7 +34,7 @@ use crate::{
     config::Cluster,
     format,
     lineage::Standing,
-    raft::{Position, generation_of},
+    raft::{Leap, Position, generation_of},
     wire::{Envelope, Leader, Recipient, Refusal, Reply, Request, recovery::RecoveryRequest},
 };
 
@@ -66,8 +66,10 @@ pub(crate) struct Link {
     standing: watch::Sender<Standing>,
     /// The node that was last heard to have a catalog which this node's [yields to](Standing::yields_to).
     pub rival: watch::Sender<Option<Peer>>,
-    /// See [`Greeting::process`](crate::wire::Greeting::process).
-    process: u64,
+    /// See [`Greeting::attempt`](crate::wire::Greeting::attempt).
+    pub attempt: AtomicU64,
+    /// The last leap for which this node has refused a message.
+    refused_leap: Mutex<Option<Leap>>,
     /// The addresses at which nodes have these keys and another history, each with the reason.
     strangers: Mutex<BTreeMap<String, &'static str>>,
     /// The address that each node last spoke from.
@@ -76,8 +78,6 @@ pub(crate) struct Link {
     seated_colleagues: Mutex<BTreeSet<String>>,
     /// Whether this node has started at another address than it had.
     has_moved: bool,
-    /// Whether it has started on a copied folder.
-    is_copy: bool,
     leader: watch::Sender<Option<Leader>>,
     /// The previous leader, and when this node heard that it had been replaced.
     deposed: Mutex<Option<(NodeId, Instant)>>,
@@ -102,8 +102,8 @@ impl Link {
         let has_moved = !known.is_empty() && !known.contains(&config.advertise);
         let link = Self {
             me: Peer { id: node, addr: config.advertise.clone() },
-            process: platform.host.now_ms(),
-            is_copy: standing.hold == Some(crate::lineage::Hold::Copied),
+            attempt: AtomicU64::new(0),
+            refused_leap: Mutex::default(),
             platform,
             config,
             cluster: SetOnce::new_with(cluster),
@@ -184,8 +184,9 @@ impl Link {
 
     /// The error for a call that ran out of time.
     pub fn unavailable(&self, cause: &str) -> Error {
-        if let Err(sealed) = self.check_unsealed() {
-            return sealed;
+        let refused = *self.refused_leap.lock();
+        if let Err(refusal) = self.check_unsealed().and_then(|()| self.check_leap(refused)) {
+            return refusal;
         }
         let stranger = self.strangers.lock().first_key_value().map(|(addr, why)| {
             error!(Unavailable, "the node at {addr} has another catalog than this one: {why}")
@@ -202,10 +203,30 @@ impl Link {
         }
     }
 
-    pub fn note_commit(&self, position: Option<Position>) {
+    /// Refuses a message from a log that lacks a commit which this node has seen. To follow that
+    /// log would erase this node's own, and then the bricks of the commits.
+    pub fn check_leap(&self, leap: Option<Leap>) -> Result<()> {
+        let leap = leap.filter(|it| generation_of(it.term) == self.generation());
+        let seen = self.memory.lock().seen;
+        if !leap.zip(seen).is_some_and(|(leap, seen)| leap.skips(seen)) {
+            return Ok(());
+        }
+        let refusal = error!(
+            Unavailable,
+            "most of the catalog's voters have restarted from old disks, and lack commits that \
+             this node has seen. To get those back, stop the nodes that answer `halocline status`, \
+             and run `halocline recover` on the others. To give them up, give this node a new folder"
+        );
+        if std::mem::replace(&mut *self.refused_leap.lock(), leap) != leap {
+            tracing::warn!("{refusal}");
+        }
+        Err(refusal)
+    }
+
+    pub fn note_commit(&self, position: Option<Position>, leap: Option<Leap>) {
         self.hear_generation(position.map_or(0, |it| generation_of(it.leader_id.term)));
-        let seen = &mut self.memory.lock().seen;
-        *seen = position.max(*seen);
+        let memory = &mut *self.memory.lock();
+        (memory.seen, memory.leap) = (position.max(memory.seen), leap.max(memory.leap));
     }
 
     /// Saves this node's standing and memory, unless they are just as they were last saved.
@@ -299,7 +320,8 @@ impl Link {
         self.cluster.wait().await;
         let to = self.recipient(node, request);
         let to = to.ok_or_else(|| Refusal::retry("this node waits for a restore"))?;
-        Ok(envelope(from, Some(to), request))
+        let leap = self.memory.lock().leap.filter(|_| matches!(request, Request::Voter(_)));
+        Ok(envelope(from, Some(to), leap, request))
     }
 
     async fn exchange<T: DeserializeOwned>(
@@ -312,7 +334,8 @@ impl Link {
 
     async fn exchange_bytes(&self, addr: &str, request: Bytes) -> Result<Bytes, Refusal> {
         let reply = self.call(addr, request).await?;
-        self.note_commit(reply.seen);
+        self.check_leap(reply.leap).map_err(Refusal::retry)?;
+        self.note_commit(reply.seen, reply.leap);
         reply.body
     }
 
@@ -322,6 +345,6 @@ impl Link {
     }
 }
 
-fn envelope(from: &Peer, to: Option<Recipient>, request: &Request) -> Bytes {
-    encode(&Envelope { from: from.clone(), to, request })
+fn envelope(from: &Peer, to: Option<Recipient>, leap: Option<Leap>, request: &Request) -> Bytes {
+    encode(&Envelope { from: from.clone(), to, leap, request })
 }

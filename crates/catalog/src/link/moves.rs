@@ -3,14 +3,9 @@
 use std::collections::BTreeSet;
 
 use halocline_core::{Error, Peer, Result, ensure, error};
-use tokio::time::timeout;
 
 use super::{Link, greetings::gather};
-use crate::{
-    lineage::Hold,
-    timeouts,
-    wire::{Greeting, Request},
-};
+use crate::{lineage::Hold, wire::Greeting};
 
 pub(crate) fn sealed_for_a_move() -> Error {
     error!(
@@ -92,27 +87,15 @@ impl Link {
         }
     }
 
-    /// Fails if another process answers at this node's address, since registering would displace it.
-    /// An ordinary start does not pay for the call: it is made by a copy, or once displaced.
-    pub async fn check_own_address(&self) -> Result<()> {
-        if !self.is_copy && !self.registered.initialized() {
-            return Ok(());
-        }
-        if !self.registered.initialized() {
-            // A node that has had a hold knows of no leader yet.
-            self.greet_all(self.contacts()).await;
-        }
-        // The leader delivers the greeting, since a node's calls to its own address never leave it.
-        let Some(leader) = self.leader() else { return Ok(()) };
-        let greet = Request::Greet { addr: self.me.addr.clone(), greeting: self.greeting() };
-        let answer = timeout(2 * timeouts::GREETING, self.send(&leader.peer, &greet)).await;
-        let Ok(Ok(Some(Greeting { process, .. }))) = answer else { return Ok(()) };
+    /// Fails if another process answers at an address than the one that makes this attempt to
+    /// register there.
+    pub async fn check_claim(&self, addr: &str, attempt: u64) -> Result<()> {
+        let answer = self.say_hello(addr.into(), self.greeting()).await;
         ensure!(
-            process == self.process,
+            answer.is_none_or(|greeting| greeting.attempt == attempt),
             Conflict,
-            "another node is running at {}, which this one advertises; correct --advertise, and if \
-             one folder is a copy of the other, stop one of the two for good",
-            self.me.addr
+            "another node is running at {addr}, which this one advertises; correct --advertise, and \
+             if one folder is a copy of the other, stop one of the two for good"
         );
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! The cluster's health, as the leader sees it.
 
-use std::{fmt, time::Duration};
+use std::{collections::BTreeMap, fmt, time::Duration};
 
 use halocline_core::{JobId, Peer};
 use serde::{Deserialize, Serialize};
@@ -85,6 +85,9 @@ pub struct NodeInfo {
     /// Its [`Config::retention`](crate::Config::retention), unless its release did not say.
     #[serde(default)]
     pub retention: Option<Duration>,
+    /// Its [`Config::mounts`](crate::Config::mounts).
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub mounts: BTreeMap<String, String>,
 }
 
 /// The repair and moving that is left.

@@ -10,7 +10,11 @@ mod held;
 mod recovery;
 mod seal;
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use call_back::Callers;
@@ -29,7 +33,7 @@ use crate::{
     codec::{decode, encode},
     consensus::Seat,
     leader::Leadership,
-    link::Link,
+    link::{Link, Memory},
     relay::Relay,
     state::change,
     timeouts,
@@ -70,7 +74,8 @@ pub(crate) struct LocalNode {
     /// Set once the node is about to stop.
     pub shutdown: SetOnce<()>,
     pub leadership: Leadership,
-    space: Mutex<Space>,
+    /// That of all its disks, and that of the best one for the catalog's files.
+    space: Mutex<(Space, Space)>,
     failed_disks: Mutex<Vec<FailedDisk>>,
     volume: u64,
     pub replicator: Mutex<ReplicatorReport>,
@@ -130,12 +135,14 @@ impl LocalNode {
 
     pub async fn handle(&self, request: &[u8]) -> Bytes {
         let reply = async { self.answer(decode(request)?).await };
-        reply.await.unwrap_or_else(|refusal| encode(&Reply { seen: None, body: Err(refusal) }))
+        reply
+            .await
+            .unwrap_or_else(|refusal| encode(&Reply { seen: None, leap: None, body: Err(refusal) }))
     }
 
     async fn answer(
         &self,
-        Envelope { from, to, request }: Envelope<Request>,
+        Envelope { from, to, leap, request }: Envelope<Request>,
     ) -> Result<Bytes, Refusal> {
         let link = &self.link;
         self.callers.lock().note_call(&from);
@@ -157,11 +164,16 @@ impl LocalNode {
             Request::Relay(request) => Ok(encode(&self.relay.ask(from, request).await)),
             Request::ProbeRelay => Ok(encode(&self.relay.reaches_leader().await)),
             Request::Greet { addr, greeting } => Ok(encode(&link.say_hello(addr, greeting).await)),
-            Request::Voter(message) => self.seat.handle(from, message).await,
+            Request::Voter(message) => {
+                link.check_leap(leap).map_err(Refusal::retry)?;
+                self.seat.handle(from, message).await
+            }
             Request::Leader(leader_request) => self.leadership.handle(from, leader_request).await,
             Request::Recovery(call) => self.answer_recovery(call).await.map_err(Refusal::Final),
         };
-        Ok(encode(&Reply { seen: link.memory.lock().seen.filter(|_| is_for_me), body }))
+        let Memory { seen, leap, .. } = *link.memory.lock();
+        let (seen, leap) = if is_for_me { (seen, leap) } else { (None, None) };
+        Ok(encode(&Reply { seen, leap, body }))
     }
 
     /// Joins the cluster, and takes part in it whenever it is not sealed.
@@ -192,7 +204,6 @@ impl LocalNode {
     /// Registers and sends heartbeats, and registers again whenever it has been retired.
     async fn take_part(&self) -> Result<Infallible> {
         loop {
-            self.link.check_own_address().await?;
             let incarnation = self.register().await?;
             self.adopt_format().await;
             tracing::info!(incarnation, node = %self.link.me.id, "registered");
@@ -208,10 +219,12 @@ impl LocalNode {
     async fn register(&self) -> Result<u64> {
         let link = &self.link;
         let attempt = link.platform.host.random();
+        link.attempt.store(attempt, Relaxed);
         loop {
             let (peer, copies) = (link.me.clone(), link.config.copies);
             let (rack, retention) = (link.config.rack.clone(), Some(link.config.retention));
-            let info = NodeInfo { rack, release: RELEASE.into(), retention };
+            let mounts = link.config.mounts.clone();
+            let info = NodeInfo { rack, release: RELEASE.into(), retention, mounts };
             match link.write(change::Register { peer, attempt, copies, info }).await {
                 Err(error) if error.kind == ErrorKind::Unavailable => {}
                 answer => return answer,
@@ -275,7 +288,7 @@ impl LocalNode {
     }
 
     pub fn heartbeat(&self, gets_no_replies: bool) -> Heartbeat {
-        let (voter, space) = (self.seat.voter(), *self.space.lock());
+        let (voter, (space, for_catalog)) = (self.seat.voter(), *self.space.lock());
         let (replicator, fitness) = (*self.replicator.lock(), *self.fitness.borrow());
         let is_recent = |then: Instant| then.elapsed() < timeouts::FAILED_TO_FILL;
         Heartbeat {
@@ -287,6 +300,7 @@ impl LocalNode {
             shutdown: self.shutdown.initialized(),
             free_bytes: space.free,
             total_bytes: space.total,
+            catalog_free_bytes: for_catalog.free,
             volume: self.volume,
             failed_disks: self.failed_disks.lock().clone(),
             trouble: fitness.trouble(),
@@ -337,8 +351,10 @@ impl LocalNode {
     /// Finds what heartbeats are to say of the node's disks.
     pub async fn measure_disks(&self) {
         let (disk, workers) = (self.link.platform.disk.clone(), &self.link.platform.workers);
-        let (space, states) = workers.io(move || (disk.space(), disk.states())).await;
-        *self.space.lock() = space.unwrap_or_default();
+        let measure = move || (disk.space().unwrap_or_default(), disk.states());
+        let (space, states) = workers.io(measure).await;
+        let roomiest = states.iter().map(|it| it.space).max_by_key(|it| it.free);
+        *self.space.lock() = (space, roomiest.unwrap_or(space));
         let failed = |it: DiskState| Some(FailedDisk { dir: it.dir, fault: it.fault? });
         *self.failed_disks.lock() = states.into_iter().filter_map(failed).collect();
     }

@@ -42,7 +42,9 @@ impl State {
             "node {addr} has been removed; to bring its machine back, empty its folder and start it"
         );
         let is_active = !node.retired;
-        if is_active && desired_state != DesiredState::Stay {
+        // A dead node may return, and is then drained unless it has been removed.
+        let may_return = self.rules >= 4 && desired_state == DesiredState::Drain;
+        if may_return || is_active && desired_state != DesiredState::Stay {
             self.check_enough_stay(id, silent)?;
         }
         if desired_state == DesiredState::Remove {

@@ -7,7 +7,7 @@ use halocline_core::{JobId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::{State, sets::ReplicaSetRecord};
-use crate::{HeldSet, Holdings, Inquiry, ReplicaSetId};
+use crate::{HeldSet, Holdings, Inquiry, ReplicaSetId, ReplicaState};
 
 /// A node that has missed more discards than this is sent its whole list of shards.
 const DISCARDS_KEPT: usize = 256;
@@ -65,12 +65,15 @@ impl State {
             let mut others: Vec<_> = others.map(|other| self.peer(other)).collect();
             others.sort_by_key(|peer| silent.contains(&peer.id));
             let (shards, sizes) = shards(set);
+            // A node treats such a set as one that is moving to it: it reads it all, and then vouches.
+            // A partial list is for reporting losses, which it must still do.
+            let is_proving = only.is_none() && set.proving() == Some(id);
             HeldSet {
                 id: at,
                 epoch: set.epoch,
-                replica_state: set.replicas[&id],
+                replica_state: if is_proving { ReplicaState::Arriving } else { set.replicas[&id] },
                 safe_copies: self.safe_copies(set, silent),
-                must_read: self.must_read(set, id),
+                must_read: is_proving || self.must_read(set, id),
                 is_striped: set.is_striped(),
                 others,
                 shards,

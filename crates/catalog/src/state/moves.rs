@@ -10,8 +10,14 @@ use std::{collections::BTreeSet, sync::Arc};
 use halocline_core::{JobId, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use super::{State, sets::ReplicaSetRecord};
+use super::{
+    State,
+    sets::{LastCopy, ReplicaSetRecord},
+};
 use crate::{ReplicaSetId, ReplicaState};
+
+/// How long the reading of a [`LastCopy`] counts.
+const READING_TRUSTED_MS: u64 = 5 * 60 * 1000;
 
 /// One of the leader's decisions. It does nothing if it no longer makes sense.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,7 +71,8 @@ pub(crate) enum Step {
     Triple(ReplicaSetId),
     /// The same for any place that the leader finds no fit node for. Its member stays one.
     GiveCopies { set: ReplicaSetId, epoch: u64 },
-    /// Makes a tripled place single again, on one of its members.
+    /// Makes a tripled place single again, on one of its members. If that has not just read its copy,
+    /// it only has it do so, and the leader decides again.
     TakeCopiesBack { set: ReplicaSetId, epoch: u64, keep: NodeId },
 }
 
@@ -161,9 +168,19 @@ impl State {
     }
 
     fn make_single(&mut self, id: ReplicaSetId, keep: NodeId) {
+        let set = &self.sets[&id];
+        let chosen = set.last_copy.filter(|it| (it.node, it.epoch) == (keep, set.epoch));
+        if chosen.and_then(|it| it.read_ms).is_none_or(|at| at + READING_TRUSTED_MS < self.clock_ms)
+        {
+            self.set_replica_state(id, keep, ReplicaState::Settled);
+            self.node_mut(keep).sets_clock += 1;
+            let set = self.replica_set_mut(id);
+            set.last_copy = Some(LastCopy { node: keep, epoch: set.epoch, read_ms: None });
+            return self.review(id);
+        }
         let readers = self.readers(&self.sets[&id]);
         let set = self.replica_set_mut(id);
-        (set.is_tripled, set.readers) = (false, readers);
+        (set.is_tripled, set.readers, set.last_copy) = (false, readers, None);
         for node in Vec::from_iter(set.members().filter(|&node| node != keep)) {
             self.set_replica_state(id, node, ReplicaState::Former);
         }
@@ -213,6 +230,11 @@ impl State {
             }
             (Some(ReplicaState::Filling), _) => {
                 self.replica_set_mut(id).replicas.insert(node, ReplicaState::Settled);
+            }
+            _ if set.proving() == Some(node) => {
+                let read_ms = Some(self.clock_ms);
+                self.replica_set_mut(id).last_copy = Some(LastCopy { node, epoch, read_ms });
+                self.node_mut(node).sets_clock += 1;
             }
             _ => return,
         }

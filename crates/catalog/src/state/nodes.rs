@@ -6,6 +6,7 @@ use std::{
 };
 
 use halocline_core::{NodeId, Peer, Result, ensure};
+use halocline_platform::is_unmounted;
 use serde::{Deserialize, Serialize};
 
 use super::{State, holdings::Discards};
@@ -122,6 +123,24 @@ impl State {
             self.enlist(peer.id);
         }
         Ok(self.roster_stamp)
+    }
+
+    /// Refuses a new node whose folder lies beneath a disk that the last one at its address had.
+    pub fn check_mounts(&self, id: NodeId, info: &NodeInfo, last: NodeId) -> Result<()> {
+        let NodeRecord { addr, info: before, desired_state, .. } = &self.nodes[&last];
+        if self.nodes.contains_key(&id) || *desired_state == DesiredState::Remove {
+            return Ok(());
+        }
+        for (dir, was) in &before.mounts {
+            ensure!(
+                !info.mounts.get(dir).is_some_and(|now| is_unmounted(was, now)),
+                Conflict,
+                "nothing is mounted at {was}, where the node at {addr} had its folder {dir}; mount \
+                 its disk, or a new one. If a new node is to use the file system beneath, give it \
+                 another folder, or first run `halocline node remove {addr}`"
+            );
+        }
+        Ok(())
     }
 
     /// Gives the running jobs a node's new address. A raised fence makes each coordinator locate

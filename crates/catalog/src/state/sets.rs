@@ -47,9 +47,27 @@ pub(crate) struct ReplicaSetRecord {
     /// own record of that may not have reached its disk.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(super) damaged: BTreeMap<NodeId, u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) last_copy: Option<LastCopy>,
+}
+
+/// The member that is to have a tripled place alone. It reads its copy before the others go, and
+/// counts as settled meanwhile.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct LastCopy {
+    pub node: NodeId,
+    /// The set's epoch when it was chosen. At any other it means nothing.
+    pub epoch: u64,
+    /// When it found its copy sound, by the catalog's clock.
+    pub read_ms: Option<u64>,
 }
 
 impl ReplicaSetRecord {
+    /// The node that has yet to read what will be the [`LastCopy`].
+    pub(super) fn proving(&self) -> Option<NodeId> {
+        self.last_copy.filter(|it| it.epoch == self.epoch && it.read_ms.is_none()).map(|it| it.node)
+    }
+
     pub(super) fn with(&self, replica_state: ReplicaState) -> impl Iterator<Item = NodeId> {
         self.replicas.iter().filter(move |(_, has)| **has == replica_state).map(|(&id, _)| id)
     }

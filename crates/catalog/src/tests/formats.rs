@@ -103,3 +103,15 @@ async fn nodes_keep_the_earlier_format_until_most_voters_are_upgraded() {
         rig.cut_power(0..nodes);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_upgrade_keeps_room_for_the_identity() {
+    const SPARE: &str = "catalog/identity.new";
+    let mut rig = Rig::founded(51, 5).await;
+    rig.crash(4);
+    rig.machines[4].boot().disk.remove_file(SPARE).unwrap();
+    rig.crash(4);
+    rig.start_release(4, FORMAT).await;
+    rig.healthy().await;
+    assert!(rig.machines[4].drive().files().iter().any(|(path, size)| path == SPARE && *size > 0));
+}

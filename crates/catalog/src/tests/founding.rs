@@ -136,3 +136,43 @@ async fn a_version_is_kept_for_the_longest_retention_of_any_node() {
     sleep(seconds(10)).await;
     assert_eq!(rig.node(0).open("sst", Some(1)).await.unwrap_err().kind, ErrorKind::Gone);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_node_is_not_drained_unless_five_would_stay() {
+    let mut rig = Rig::founded(10, 5).await;
+    rig.crash(4);
+    sleep(2 * rig.config.dead_after).await;
+    let drain = rig.node(0).set_desired_state(rig.machines[4].addr(), crate::DesiredState::Drain);
+    assert!(drain.await.unwrap_err().message.contains("add a node first"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_node_begins_afresh_beneath_the_disk_of_the_last_at_its_address() {
+    let on = |mount: &str| [("/mnt/a".into(), mount.into())].into();
+    let mut rig = Rig::new(11, 6);
+    rig.config.mounts = on("/mnt/a");
+    rig.start_all(0..6).await;
+    rig.healthy().await;
+    let (id, disk) = (rig.node(5).me().id, rig.machines[5].drive().snapshot());
+    rig.erase(5);
+    rig.config.mounts = on("/");
+    for pause in [seconds(1), 2 * rig.config.dead_after] {
+        sleep(pause).await;
+        rig.start_all([5]).await;
+        let refusal = tokio::time::timeout(seconds(60), rig.node(5).refused()).await.unwrap();
+        assert!(refusal.message.contains("nothing is mounted at /mnt/a"), "{refusal}");
+        rig.crash(5);
+    }
+    // A node that has its identity may be moved to any file system.
+    rig.machines[5].drive().roll_back(disk);
+    rig.start_all([5]).await;
+    rig.healthy().await;
+    assert_eq!(rig.node(5).me().id, id);
+
+    rig.erase(4);
+    sleep(seconds(20)).await;
+    let addr = rig.machines[4].addr();
+    rig.node(0).set_desired_state(addr, crate::DesiredState::Remove).await.unwrap();
+    rig.start_all([4]).await;
+    rig.healthy().await;
+}

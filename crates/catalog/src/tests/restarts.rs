@@ -200,3 +200,40 @@ async fn two_deleted_logs_are_fetched_again_and_three_need_a_recovery() {
         assert_eq!(rig.open(0, "sst").await, Ok(version));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_node_follows_old_disks_that_lack_a_commit_which_it_has_seen() {
+    let mut rig = Rig::founded(7, 6).await;
+    let ranks = rig.by_rank().await;
+    let (old, sound) = ranks.split_at(3);
+    sleep(seconds(5)).await;
+    let images = Vec::from_iter(old.iter().map(|&at| rig.machines[at].drive().snapshot()));
+    let version = rig.create("sst", sound).await;
+    sleep(seconds(5)).await;
+    rig.cut_power(0..6);
+    old.iter().zip(images).for_each(|(&at, image)| rig.machines[at].drive().roll_back(image));
+    rig.start_all(old.to_vec()).await;
+    rig.open(old[0], "sst").await.unwrap_err();
+    // Their log grows past the end of the true one.
+    for _ in 0..20 {
+        rig.create("other", old).await;
+    }
+    for _ in 0..2 {
+        rig.cut_power(sound.to_vec());
+        rig.start_all(sound.to_vec()).await;
+        sleep(seconds(30)).await;
+        for &at in sound {
+            let error = rig.node(at).open("sst", None).await.unwrap_err();
+            assert_eq!(error.kind, ErrorKind::Unavailable, "{error}");
+            assert!(error.message.contains("old disks"), "{error}");
+        }
+    }
+
+    rig.cut_power(old.to_vec());
+    sleep(seconds(10)).await;
+    let plan = rig.node(sound[0]).plan_recovery().await.unwrap();
+    rig.node(sound[0]).recover(&plan.silent_voters).await.unwrap();
+    rig.start_all(old.to_vec()).await;
+    rig.healthy().await;
+    assert_eq!(rig.open(old[0], "sst").await, Ok(version));
+}

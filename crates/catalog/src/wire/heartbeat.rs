@@ -22,6 +22,8 @@ pub(crate) struct Heartbeat {
     pub shutdown: bool,
     pub free_bytes: u64,
     pub total_bytes: u64,
+    /// The most that is free on any one of its disks, since a log is not spread over them.
+    pub catalog_free_bytes: u64,
     /// Identifies the file system, so that one which several nodes share is counted once.
     pub volume: u64,
     /// Those of its several disks that it does not use.

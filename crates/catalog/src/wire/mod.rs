@@ -17,7 +17,7 @@ use crate::{
     codec::decode,
     config::Cluster,
     lineage::Standing,
-    raft::Position,
+    raft::{Leap, Position},
     state::{Change, State},
 };
 
@@ -27,6 +27,9 @@ pub(crate) struct Envelope<R> {
     pub from: Peer,
     /// None for a greeting or a proxied envelope, which whichever node has the address may answer.
     pub to: Option<Recipient>,
+    /// In a message to a voter, the latest leap that the sender knows of.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub leap: Option<Leap>,
     pub request: R,
 }
 
@@ -73,8 +76,8 @@ pub(crate) struct Relayed {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Greeting {
     pub from: Peer,
-    /// The date of its start, by which a node tells itself from another with its id and address.
-    pub process: u64,
+    /// Its latest attempt to register, which tells it from another process with its id and address.
+    pub attempt: u64,
     pub cluster: Option<Cluster>,
     /// Whether it is the first of its seeds, and so would found a cluster.
     pub founder: bool,
@@ -129,6 +132,9 @@ pub(crate) struct Reply {
     /// See [`Greeting::seen`]. A caller that is told of a commit thus remembers its position, and
     /// can tell voters that restart from old disks that they have lost it.
     pub seen: Option<Position>,
+    /// The latest leap that its sender knows of.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub leap: Option<Leap>,
     pub body: Result<Bytes, Refusal>,
 }
 

@@ -12,7 +12,7 @@ use super::Backups;
 use crate::{
     local::errand,
     source::{Run, Source},
-    vault::{Pack, Record, SavedBrick, Vault},
+    vault::{Pack, Record, SavedBrick, Vault, is_damaged},
     wire::{CheckSaved, Checked, Named, SaveBrick, Saved, StoredTile},
 };
 
@@ -47,7 +47,8 @@ impl Backups {
         read(&located)?.await.map_err(lost)
     }
 
-    /// Writes those of a brick's packs that the vault lacks, and then the brick's record.
+    /// Writes those of a brick's packs that the vault lacks, and then the brick's record. If the call
+    /// `mends`, it reads the others too, and replaces those that are damaged.
     pub(crate) async fn save_brick(&self, call: SaveBrick) -> Result<Saved> {
         let (vault, account, entry) =
             (self.vault(call.vault.clone()), errand(call.user), call.entry);
@@ -62,7 +63,8 @@ impl Backups {
         self.local.platform.host.reached("backup.packs_written");
         let record = Record::of(&packs)?;
         let saved = Saved { record: record.hash, copied_bytes: sizes.into_iter().sum() };
-        vault.put(record).await.map(|()| saved)
+        let written = if call.mends { vault.mend(record).await } else { vault.put(record).await };
+        written.map(|()| saved)
     }
 
     /// Gives the entry that names its file, and the number of bytes that it had to write.
@@ -74,10 +76,15 @@ impl Backups {
         pack: Pack,
         account: &Account,
     ) -> Result<(Pack, u64)> {
-        if let Some(found) = vault.find_pack(&pack).await? {
-            return Ok((found, 0));
+        let found = vault.find_pack(&pack).await?;
+        let (is_there, pack) = (found.is_some(), found.unwrap_or(pack));
+        if is_there && !call.mends {
+            return Ok((pack, 0));
         }
         let _memory = self.reserve(2 * pack.plain_bytes()).await;
+        if is_there && !is_damaged(Box::pin(vault.read_pack(&pack, account.share)).await) {
+            return Ok((pack, 0));
+        }
         let (part, positions) = (contents.tiling.clone(), contents.tiling.positions());
         let wanted = pack.tiles.iter().map(|it| (part.tile(&positions.point(it.number)), it.hash));
         let wanted = Vec::from_iter(wanted);
@@ -94,7 +101,11 @@ impl Backups {
         let encode = move || Pack::encode(tiles.iter().map(|tile| &tile.cells.encoded[..]));
         let file = self.local.workers().compute(account.share, encode).await;
         let bytes = file.len() as u64;
-        vault.add_pack(&pack, file).await.map(|()| (pack, bytes))
+        match is_there {
+            true => vault.replace_pack(&pack, file).await?,
+            false => vault.add_pack(&pack, file).await?,
+        }
+        Ok((pack, bytes))
     }
 
     /// Reads and checks every tile of a brick in a vault.

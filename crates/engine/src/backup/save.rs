@@ -100,10 +100,17 @@ impl Saving<'_> {
     async fn put(&self, record: Record) -> Result<Digest> {
         let (Place { vault, crew, .. }, hash) = (self.place, record.hash);
         if !self.checked.lock().contains(&hash) {
-            vault.put(record).await.map_err(|cause| self.unwritten(cause))?;
+            vault.put(record.clone()).await.map_err(|cause| self.unwritten(cause))?;
             let call =
                 CheckRecord { vault: vault.at.clone(), record: hash, most_bytes: RECORD_BYTES };
-            Box::pin(crew.assign(call, &[self.node.local.me().id])).await?;
+            let besides = [self.node.local.me().id];
+            match Box::pin(crew.assign(call.clone(), &besides)).await {
+                Err(cause) if cause.kind == ErrorKind::Corrupt => {
+                    Box::pin(vault.mend(record)).await.map_err(|cause| self.unwritten(cause))?;
+                    Box::pin(crew.assign(call, &besides)).await?
+                }
+                checked => checked?,
+            };
             self.checked.lock().insert(hash);
         }
         Ok(hash)
@@ -184,8 +191,8 @@ impl Saving<'_> {
         new.sort_by_key(|(_, entry)| entry.key.brick);
         let (user, time_axis) = (self.user, layout.time_axis);
         let save = |(shard, entry)| async move {
-            let call =
-                SaveBrick { user, vault: self.place.vault.at.clone(), shard, entry, time_axis };
+            let vault = self.place.vault.at.clone();
+            let call = SaveBrick { user, vault, shard, entry, time_axis, mends: false };
             Result::<_>::Ok((entry, self.save_brick(call).await?))
         };
         let mut answers = stream::iter(new).map(save).buffer_unordered(self.place.crew.width());
@@ -196,19 +203,27 @@ impl Saving<'_> {
         Ok(())
     }
 
-    /// Has one node write what the place lacks of a brick, and another read all of it.
-    async fn save_brick(&self, call: SaveBrick) -> Result<Saved> {
-        let (crew, mut writers) = (&self.place.crew, Vec::new());
+    /// Has one node write what the place lacks of a brick, and another read all of it. No file is
+    /// replaced unless several nodes have found the brick damaged.
+    async fn save_brick(&self, mut call: SaveBrick) -> Result<Saved> {
+        let (crew, mut writers, mut copied_bytes) = (&self.place.crew, Vec::new(), 0);
         loop {
             let (writer, saved) = crew.assign(call.clone(), &writers).await?;
             writers.push(writer);
+            copied_bytes += saved.copied_bytes;
             let (vault, record) = (call.vault.clone(), saved.record);
             let check = CheckSaved { user: self.user, vault, record, before: None };
             match crew.assign(check, &[writer]).await {
-                Err(it) if it.kind == ErrorKind::Unavailable && writers.len() < WRITERS => {
+                Err(it) if it.kind == ErrorKind::Corrupt && !call.mends => {
+                    call.mends = true;
+                    writers.clear();
+                }
+                Err(Error { kind: ErrorKind::Unavailable | ErrorKind::Corrupt, .. })
+                    if writers.len() < WRITERS =>
+                {
                     crew.shun(writer);
                 }
-                checked => return checked.map(|_| saved),
+                checked => return checked.map(|_| Saved { record, copied_bytes }),
             }
         }
     }

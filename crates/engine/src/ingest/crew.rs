@@ -2,9 +2,13 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use futures::{Stream, StreamExt, stream};
+use futures::{
+    Stream, StreamExt,
+    stream::{self, FuturesUnordered},
+};
 use halocline_catalog::{Member, Sanction};
 use halocline_core::{Error, ErrorKind, NodeId, Peer, Result, error};
+use halocline_platform::MESSAGE_BYTES;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -60,11 +64,30 @@ impl Crew {
     }
 
     async fn send<C: Call>(&self, peer: Peer, call: C) -> Result<C::Reply> {
-        let reply = self.local.peers.while_alive(&peer, self.local.peers.send(&peer, call, None));
+        let reply = self.local.peers.while_alive(&peer, self.repeat_if_lost(&peer, call));
         let late = |_| error!(Unavailable, "node {} has not answered for minutes", peer.addr);
         // Its list of locations, or its mounts, may differ from the others'.
         let named = |cause: Error| cause.reworded(|it| format!("{it} (on {})", peer.addr));
         timeout(timeouts::CHORE, reply).await.map_err(late).and_then(|it| it.map_err(named))
+    }
+
+    /// Sends a call again at doubling intervals, but not while the network shows that it is not lost,
+    /// since that would add load to storage that is merely slow.
+    async fn repeat_if_lost<C: Call>(&self, peer: &Peer, call: C) -> Result<C::Reply> {
+        let (mut sent, mut interval) = (FuturesUnordered::new(), timeouts::CHORE_RESEND);
+        loop {
+            sent.push(self.local.peers.send(peer, call.clone(), None));
+            let overdue = async {
+                sleep(interval).await;
+                self.local.platform.network.carrying(&peer.addr, MESSAGE_BYTES).await;
+            };
+            tokio::select! {
+                biased;
+                Some(reply) = sent.next() => return reply,
+                () = overdue => {}
+            }
+            interval *= 2;
+        }
     }
 
     /// Has the least busy node answer a call, and others if it fails. Says which one answered.

@@ -1,8 +1,8 @@
 //! A *vault*: the folder or bucket that holds a cluster's backups. `docs/backups.md` gives its format.
 //!
-//! Nearly every file is named by a hash of what it holds, and none is ever replaced. So any node may
-//! write any file any number of times, backups share what they have in common, and one hash vouches
-//! for all of a backup.
+//! Nearly every file is named by a hash of what it holds, and only a damaged one is replaced. So any
+//! node may write any file any number of times, backups share what they have in common, and one hash
+//! vouches for all of a backup.
 
 mod packs;
 mod records;
@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use halocline_core::{Digest, Error, Result, error};
+use halocline_core::{Digest, Error, ErrorKind, Result, error};
 use serde::de::DeserializeOwned;
 
 pub use self::records::*;
@@ -29,8 +29,16 @@ pub trait Depot: Send + Sync + 'static {
     /// Makes a whole, durable file, unless there is one already.
     fn add(&self, url: String, bytes: Bytes) -> BoxFuture<'static, Result<()>>;
 
+    /// Puts a whole, durable file in place of another, in one step.
+    fn replace(&self, url: String, bytes: Bytes) -> BoxFuture<'static, Result<()>>;
+
     /// The names in a folder.
     fn names(&self, url: String) -> BoxFuture<'static, Result<Vec<String>>>;
+}
+
+/// Whether a read has found its file damaged.
+pub fn is_damaged<T>(read: Result<T>) -> bool {
+    read.is_err_and(|cause| cause.kind == ErrorKind::Corrupt)
 }
 
 #[derive(Clone)]
@@ -67,6 +75,14 @@ impl Vault {
         self.bound(bytes.len() as u64, self.depot.add(path, bytes)).await
     }
 
+    async fn replace(&self, path: String, bytes: Bytes) -> Result<()> {
+        let about = |it: &str| format!("{path} is damaged, and cannot be replaced: {it}");
+        let replacing = self.bound(bytes.len() as u64, self.depot.replace(path.clone(), bytes));
+        replacing.await.map_err(|cause| cause.reworded(about))?;
+        tracing::warn!("a backup's file was damaged, and has been written again: {path}");
+        Ok(())
+    }
+
     async fn names(&self, path: String) -> Result<Vec<String>> {
         self.bound(0, self.depot.names(path)).await
     }
@@ -79,6 +95,14 @@ impl Vault {
     pub async fn put(&self, Record { hash, bytes }: Record) -> Result<()> {
         let path = self.hashed("records", hash);
         if self.has(&path).await? { Ok(()) } else { self.add(path, bytes).await }
+    }
+
+    /// As [`Self::put`], but it reads the record's file, and replaces one that is damaged.
+    pub async fn mend(&self, record: Record) -> Result<()> {
+        match is_damaged(self.get_bytes(record.hash, RECORD_BYTES).await) {
+            true => self.replace(self.hashed("records", record.hash), record.bytes).await,
+            false => self.put(record).await,
+        }
     }
 
     pub async fn get_bytes(&self, hash: Digest, most_bytes: u64) -> Result<Bytes> {
@@ -112,7 +136,7 @@ impl Vault {
 
     fn damaged(&self, path: &str) -> Error {
         let advice = match self.at.begun {
-            Some(_) => ". Nodes replace nothing; delete it, and back up again",
+            Some(_) => "; delete it, and back up again",
             None => "",
         };
         error!(Corrupt, "the backup is damaged: {path} fails its checksum{advice}").into_final()

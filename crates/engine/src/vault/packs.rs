@@ -95,6 +95,10 @@ impl Vault {
         self.add(self.path_of(pack), file).await
     }
 
+    pub async fn replace_pack(&self, pack: &Pack, file: Bytes) -> Result<()> {
+        self.replace(self.path_of(pack), file).await
+    }
+
     /// Reads a pack's tiles, and checks on a core that each decodes to the cells that it should.
     pub async fn read_pack(&self, pack: &Pack, share: Share) -> Result<Vec<EncodedCells>> {
         let (path, dtype, pack) = (self.path_of(pack), pack.dtype, pack.clone());

@@ -15,6 +15,7 @@ pub const RECORD_BYTES: u64 = 256 << 20;
 pub const LIST_BYTES: u64 = 4 << 30;
 
 /// A record that is ready to be written.
+#[derive(Clone)]
 pub struct Record {
     pub hash: Digest,
     pub(super) bytes: Bytes,

@@ -202,7 +202,7 @@ calls! {
     /// Asks for the hash of the root of a backup, or of the newest.
     Control OpenBackup { vault: VaultRef, id: Option<String> } -> Digest;
     /// Has a node copy a brick to a vault.
-    Control SaveBrick { user: u64, vault: VaultRef, shard: ShardId, entry: Entry, time_axis: usize } -> Saved;
+    Control SaveBrick { user: u64, vault: VaultRef, shard: ShardId, entry: Entry, time_axis: usize, mends: bool } -> Saved;
     /// Has a node read all of a brick in a vault, and compare it with that of the version `before`.
     Control CheckSaved { user: u64, vault: VaultRef, record: Digest, before: Option<Digest> } -> Checked;
     /// Has a node read one record in a vault.

@@ -169,6 +169,8 @@ impl Options {
         let mut config = halocline_catalog::Config::new(advertise, seeds, token);
         let settings = &self.settings;
         config.permit = Some(Arc::new(Permit::of(&self.secrets)));
+        config.mounts =
+            self.dir.iter().map(|dir| halocline_platform::real::mount_of(dir)).collect();
         config.rack.clone_from(&self.rack);
         config.copies = settings.copy_count();
         let founders = if config.copies == 1 { 1 } else { config.founders };

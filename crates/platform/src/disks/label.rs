@@ -82,6 +82,11 @@ fn write(disk: &dyn Disk, label: &Label) -> io::Result<()> {
     disk.sync_dir("")
 }
 
+/// Whether a folder that `was` on the file system at one place is `now` on one beneath that.
+pub fn is_unmounted(was: &str, now: &str) -> bool {
+    was != now && Path::new(was).starts_with(now)
+}
+
 /// What a folder holds.
 #[derive(PartialEq)]
 enum Found {
@@ -151,7 +156,7 @@ impl Survey {
         };
         let members = others.filter(is_newest).flat_map(|label| &label.members);
         let mut mounts = members.filter(|it| it.name == given.name).map(|it| &*it.mount);
-        mounts.find(|was| *was != given.mount && Path::new(was).starts_with(&given.mount))
+        mounts.find(|was| is_unmounted(was, &given.mount))
     }
 
     fn check_one_owner(&self, given: &[Given]) -> Result<()> {

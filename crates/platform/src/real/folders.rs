@@ -40,9 +40,8 @@ pub(super) fn lock(dirs: &[PathBuf], workers: &Arc<Threads>) -> Result<Vec<Given
     let mut given = Vec::new();
     for (number, dir) in dirs.iter().enumerate() {
         let disk = if dir.exists() { open(number)? } else { Err(ABSENT.into()) };
-        let whole = std::path::absolute(dir).unwrap_or_else(|_| dir.clone());
-        let name = PathBuf::from_iter(whole.components()).display().to_string();
-        given.push(Given { name, mount: mount_point(dir).display().to_string(), disk });
+        let (name, mount) = mount_of(dir);
+        given.push(Given { name, mount, disk });
     }
     if Survey::of(&mut given)?.is_blank() {
         check_mounted(&given)?;
@@ -55,7 +54,7 @@ pub(super) fn lock(dirs: &[PathBuf], workers: &Arc<Threads>) -> Result<Vec<Given
     Ok(given)
 }
 
-/// Only a node's disks record where they are mounted. If none is, its folders are missing from
+/// If none of a node's disks is mounted, its folders are missing from
 /// different places on one file system, which no new node's are if it has one on each disk.
 fn check_mounted(given: &[Given]) -> Result<()> {
     let absent = given.iter().filter(|it| it.disk.as_ref().is_err_and(|fault| fault == ABSENT));
@@ -72,6 +71,13 @@ fn check_mounted(given: &[Given]) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// A folder's full name, and the place where its file system is mounted.
+pub fn mount_of(dir: &Path) -> (String, String) {
+    let whole = std::path::absolute(dir).unwrap_or_else(|_| dir.into());
+    let name = PathBuf::from_iter(whole.components());
+    (name.display().to_string(), mount_point(dir).display().to_string())
 }
 
 /// A path without links, as far as it exists.

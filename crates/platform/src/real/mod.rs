@@ -23,6 +23,7 @@ use nix::sys::{
     time::TimeValLike,
 };
 
+pub use self::folders::mount_of;
 use crate::{Arbiter, Host, Network, Platform, Usage, disks};
 
 /// The unit in which Linux counts a process's reads from disk.

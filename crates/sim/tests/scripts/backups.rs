@@ -8,7 +8,7 @@ use std::sync::{
 };
 
 use halocline_catalog::Version;
-use halocline_core::ErrorKind;
+use halocline_platform::sim::NetFaults;
 use halocline_sim::{Client, Cluster, Command, Mount, Setup, repaired};
 
 use crate::{SECOND, committed, noise};
@@ -58,7 +58,7 @@ fn assert_restorable(old: &Cluster, script: impl AsyncFnOnce(&Client, Version)) 
 }
 
 #[test]
-fn a_backup_names_a_damaged_file_that_it_shares_and_is_not_marked_finished() {
+fn a_backup_writes_a_damaged_file_that_it_shares_again() {
     for folder in ["/packs/", "/records/"] {
         let cluster = Cluster::new(Setup::new(0));
         assert_restorable(&cluster, async |_, _| {
@@ -68,15 +68,13 @@ fn a_backup_names_a_damaged_file_that_it_shares_and_is_not_marked_finished() {
             let root = String::from_utf8_lossy(&root[..32]).into_owned();
             let is_shared = |path: &&String| path.contains(folder) && !path.ends_with(&root);
             let victim = files.lock().keys().find(is_shared).unwrap().clone();
-            let mut bytes = files.lock()[&victim].to_vec();
+            let sound = files.lock()[&victim].clone();
+            let mut bytes = sound.to_vec();
             bytes[1] ^= 1;
             files.lock().insert(victim.clone(), bytes.into());
 
-            let refusal = Command::save("2").run(&cluster).await.unwrap_err();
-            assert!(refusal.kind == ErrorKind::Corrupt && refusal.message.contains(&victim));
-            assert_eq!(files.lock().keys().filter(|it| it.ends_with(".finished")).count(), 1);
-            files.lock().remove(&victim);
-            let after = Command::save("3").run(&cluster).await.unwrap();
+            let after = Command::save("2").run(&cluster).await.unwrap();
+            assert_eq!(files.lock()[&victim], sound);
             assert!(after.bytes_copied < before.unwrap().bytes_copied / 10);
         });
     }
@@ -178,5 +176,29 @@ fn a_place_that_the_nodes_do_not_share_is_refused() {
         *cluster.storage.mounts.lock() = own.collect();
         let refusal = Command::save("1").run(&cluster).await.unwrap_err();
         assert!(refusal.message.contains("do not all see the same files"), "{refusal}");
+    });
+}
+
+#[test]
+fn a_call_that_is_lost_silently_delays_a_backup_only_briefly() {
+    let cluster = Cluster::new(Setup::new(5));
+    assert_restorable(&cluster, async |_, _| {
+        let (net, fired) = (cluster.net.clone(), Arc::new(AtomicBool::new(false)));
+        let [caller, writer] = [0, 4].map(|at| cluster.machines[at].addr().to_owned());
+        net.set_faults(NetFaults { hang: 1.0, ..NetFaults::default() });
+        let has_fired = fired.clone();
+        cluster.machines[4].on_reached(move |step| {
+            if step == "backup.packs_written" && !fired.swap(true, Relaxed) {
+                net.block(&writer, &caller);
+            }
+        });
+        let healing = async {
+            cluster.until(|| has_fired.load(Relaxed)).await;
+            cluster.sleep(SECOND / 20).await;
+            cluster.net.heal();
+        };
+        let command = Command::save("1");
+        let saving = cluster.within(60 * SECOND, command.run(&cluster));
+        futures::join!(saving, healing).0.expect("the backup waits").unwrap();
     });
 }

@@ -49,7 +49,8 @@ impl Planner<'_> {
         let (state, racks) = (self.state, self.racks);
         let mut waiting = Vec::new();
         for first in state.quiet_stripes_with_copies(racks) {
-            let is_changing = first.stripe.iter().any(|place| self.gains.contains_key(place));
+            let is_changing = first.stripe.iter().any(|place| self.gains.contains_key(place))
+                || state.places(first).any(|place| place.proving().is_some());
             if is_changing || !state.places(first).all(|place| self.is_healthy(place)) {
                 continue;
             }

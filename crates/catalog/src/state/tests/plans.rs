@@ -51,6 +51,9 @@ impl State {
                     self.filled(node, id, set.epoch);
                 }
             }
+            for (id, set) in self.sets.clone() {
+                set.proving().into_iter().for_each(|node| self.filled(node, id, set.epoch));
+            }
             watch(self);
             if self.backlog(&BTreeSet::new()).0.is_clear {
                 return copies;

@@ -70,7 +70,8 @@ impl History {
 
     fn register(&mut self, id: u64) {
         let (rack, retention) = (Some(format!("rack {id}")), Some(<_>::default()));
-        let info = NodeInfo { rack, release: "0.1.0".into(), retention };
+        let mounts = [("/mnt/a/data".into(), "/mnt/a".into())].into();
+        let info = NodeInfo { rack, release: "0.1.0".into(), retention, mounts };
         self.run(change::Register { peer: peer(id), attempt: id, copies: 3, info });
     }
 

@@ -71,7 +71,8 @@ fn the_messages_of_this_protocol_have_not_changed() {
     assert_every_variant(&requests);
 
     let to = Some(Recipient { cluster: 7, node: NODE });
-    let mut samples = vec![Sample::new("envelope", &Envelope { from: peer(1), to, request: () })];
+    let envelope = Envelope { from: peer(1), to, leap: Some(leap()), request: () };
+    let mut samples = vec![Sample::new("envelope", &envelope)];
     samples.extend(requests.iter().map(|request| Sample::new(&variant(request), request)));
     samples.extend(reads.replies);
     samples.extend(other_replies(&state));
@@ -83,6 +84,10 @@ fn the_messages_of_this_protocol_have_not_changed() {
 
 fn position() -> Position {
     Position::new(LeaderId { term: 2, node_id: 1 }, 30)
+}
+
+fn leap() -> crate::raft::Leap {
+    crate::raft::Leap { term: 9, from: position() }
 }
 
 fn vote() -> Vote {
@@ -100,7 +105,7 @@ fn roster(state: &State) -> Roster {
 fn greeting() -> Greeting {
     Greeting {
         from: peer(1),
-        process: 5,
+        attempt: 5,
         cluster: Some(Cluster { id: 7, copies: 3 }),
         founder: true,
         registered: true,
@@ -193,7 +198,7 @@ fn recovery_requests() -> Vec<RecoveryRequest> {
 
 fn other_replies(state: &State) -> Vec<Sample> {
     let (seen, job) = (Some(position()), state.job(JobId(1)).unwrap());
-    let reply = |body| Reply { seen, body };
+    let reply = |body| Reply { seen, leap: Some(leap()), body };
     let refusals =
         [Refusal::retry("it has no leader"), Refusal::Final(error!(Gone, "it has gone"))];
     let to_heartbeat = HeartbeatReply {

@@ -108,3 +108,22 @@ fn places_are_single_again_after_an_outage() {
     let replicas = Vec::from_iter((1..=12).flat_map(|node| state.replica_states(node)));
     assert_eq!(replicas, [ReplicaState::Settled; 10]);
 }
+
+#[test]
+fn copies_are_taken_back_only_once_the_one_that_stays_has_been_read() {
+    let mut state = cluster(12);
+    state.stripe("a", &Vec::from_iter(1..=10));
+    state.put_in_racks(1..=12, |id| id % 3);
+    state.settle(&[]);
+    state.put_in_racks(1..=12, |id| id);
+    for _ in 0..5 {
+        state.repairs(&[]);
+        state.assert_safe();
+    }
+    assert_eq!(state.tripled(), 4);
+    let is_asked = |&node: &u64| state.held(node).iter().any(|set| set.must_read);
+    let reader = (1..=12).find(is_asked).expect("a node is asked to read its copy");
+    state.run(state.filling_done(reader)).unwrap();
+    state.repairs(&[]);
+    assert_eq!(state.tripled(), 3);
+}

@@ -168,6 +168,11 @@ impl Trial {
     /// Gives the number of steps that were planned.
     fn round(&mut self, chance: f64) -> usize {
         self.state.clock_ms += 60_000;
+        for (id, set) in self.state.sets.clone() {
+            if let Some(node) = set.proving().filter(|node| !self.silent.contains(node)) {
+                self.without_harm((node, id), |state| state.filled(node, id, set.epoch));
+            }
+        }
         let is_full = |node| self.full.contains(&node);
         let space = |node| Space { free: u64::from(!is_full(node)) << 40, total: 1 << 41 };
         let live = self.active().into_iter().filter(|node| !self.silent.contains(node));

@@ -445,16 +445,13 @@ async fn a_node_that_missed_an_abandoned_move_joins_the_next() {
 
 #[tokio::test(start_paused = true)]
 async fn a_twin_that_keeps_the_advertised_address_is_refused() {
-    let (mut rig, _) = Rig::with_spares(61, 2).await;
-    // A simulated clock begins at its machine's first start, and the twins must differ in theirs.
-    rig.crash(4);
-    rig.start_all([4]).await;
-    rig.healthy().await;
+    let (mut rig, _) = Rig::with_spares(61, 3).await;
     sleep(seconds(3)).await;
     let registration = rig.receipts(&[4]);
+    // The first is a copied folder, the second a cloned disk, and the third is empty.
     (5..7).for_each(|at| rig.machines[at].drive().roll_back(rig.machines[4].drive().snapshot()));
     rig.leave(5, Notice::Copied);
-    for at in 5..7 {
+    for at in 5..8 {
         let (machine, advertise) = (&rig.machines[at], rig.machines[4].addr().into());
         let config = crate::Config { advertise, ..rig.config.clone() };
         let node = crate::Catalog::start(machine.boot(), config).await.unwrap();
@@ -462,8 +459,7 @@ async fn a_twin_that_keeps_the_advertised_address_is_refused() {
         assert!(refusal.message.contains("--advertise"), "{refusal}");
         machine.power_cut();
         sleep(seconds(5)).await;
-        // One that knows itself to be a copy displaces nobody.
-        assert!(at == 6 || rig.receipts(&[4]) == registration);
+        assert!(rig.receipts(&[4]) == registration, "machine {at} has displaced it");
     }
     rig.healthy().await;
 }
