@@ -48,7 +48,8 @@ pub async fn publish(
     variables.iter().try_for_each(|it| check_name(&dataset::array_name(&name, it)))?;
     drafts.iter().try_for_each(|it| check_name(it))?;
     let (batch, ttl) = (batch_of(&user.name, &batch), ttl_if_given(ttl)?);
-    let publication = Publication { name, batch, variables, drafts, onto, ttl };
+    let publication =
+        Publication { name, batch, variables, drafts, onto, ttl, silent: <_>::default() };
     let acted = act(&api, &user, &request_id, Act::Publish(publication)).await?;
     Ok(Json(published(acted).expect("a publication says what it made")))
 }

@@ -16,11 +16,14 @@ use super::{
     rounds::Rounds,
 };
 use crate::{
-    Outcome, Verdict,
+    Act, Outcome, Verdict,
     codec::{decode, encode},
     consensus::{Metadata, Voter},
     link::Link,
-    state::{AccessChange, Applied, Burden, Change, Command, RULES, State, change::Register},
+    state::{
+        AccessChange, Applied, Burden, Change, Command, RULES, State,
+        change::{self, Register},
+    },
     timeouts,
     wire::{LeaderRequest, Refusal, Roster, WrittenAndRead, read::Query},
 };
@@ -208,6 +211,9 @@ impl Service {
         }
         if let Change::Access(AccessChange::Share(share)) = &mut change {
             self.date_share(share)?;
+        }
+        if let Change::Act(change::Act { act: Act::Publish(publication), .. }) = &mut change {
+            publication.silent.clone_from(self.liveness.lock().silent());
         }
         if let Change::Finish(finish) = &change {
             let silent = self.liveness.lock().silent().clone();

@@ -1,6 +1,8 @@
 //! Datasets, whose variables become current together.
 
-use halocline_core::Digest;
+use std::collections::BTreeSet;
+
+use halocline_core::{Digest, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::Ttl;
@@ -20,6 +22,8 @@ pub struct Publication {
     pub onto: Option<u64>,
     /// A new ttl for whatever has no draft.
     pub ttl: Option<Ttl>,
+    /// The nodes whose copies do not count, since the leader does not hear them. It fills this in.
+    pub silent: BTreeSet<NodeId>,
 }
 
 /// The versions that a dataset has at one moment.

@@ -10,13 +10,20 @@ use super::{
     owners::check_admin,
     undo::Terms,
 };
-use crate::{Act, Acted, Pruned, PrunedName, Pruning, Scope, User};
+use crate::{Act, Acted, Pruned, PrunedName, Pruning, Publication, Scope, User};
 
 /// The names that the answer to a pruning lists.
 const LISTED: usize = 100;
 
 pub(super) fn request(user: &User, request_id: &str, act: &Act) -> Digest {
-    Digest::of_value(&(&user.name, request_id, act))
+    match act {
+        // What the leader fills in may differ in a repeat.
+        Act::Publish(it) => {
+            let asked = Publication { silent: <_>::default(), ..it.clone() };
+            Digest::of_value(&(&user.name, request_id, Act::Publish(asked)))
+        }
+        _ => Digest::of_value(&(&user.name, request_id, act)),
+    }
 }
 
 impl State {

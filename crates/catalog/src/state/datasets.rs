@@ -35,7 +35,8 @@ impl State {
         publication: &Publication,
         wall_ms: u64,
     ) -> Result<DatasetVersions> {
-        let &Publication { ref name, batch, ref variables, ref drafts, onto, ttl } = publication;
+        let &Publication { ref name, batch, ref variables, ref drafts, onto, ttl, .. } =
+            publication;
         if let Some(first) = self.published.get(batch) {
             return Ok(first.clone());
         }
@@ -61,7 +62,7 @@ impl State {
         user: &User,
         publication: &Publication,
     ) -> Result<BTreeSet<String>> {
-        let Publication { name, batch, variables, drafts, onto, ttl } = publication;
+        let Publication { name, batch, variables, drafts, onto, ttl, silent } = publication;
         let arrays = variables.iter().map(|it| array_name(name, it));
         let mut unwritten = BTreeSet::from_iter(arrays.chain([name.clone()]));
         ensure!(unwritten.len() > variables.len(), Invalid, "a variable is named twice");
@@ -69,6 +70,7 @@ impl State {
         for draft in drafts {
             let output = self.check_draft(user, *batch, draft)?;
             ensure!(unwritten.remove(output), Invalid, "{output:?} is not due in {name:?}");
+            self.check_draft_copies(draft, silent)?;
             if output == name {
                 record = self.open(draft, None).ok().filter(|_| onto.is_none());
             }

@@ -2,9 +2,12 @@
 //!
 //! A draft is a result without a name, so it is charged, repaired and dropped as those are.
 
-use std::sync::Arc;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use halocline_core::{Digest, JobId, Result, ensure, error, unnamed};
+use halocline_core::{Digest, JobId, NodeId, Result, StageId, ensure, error, unnamed};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -14,7 +17,7 @@ use super::{
     names::{Entry, Name},
     room::Reservation,
 };
-use crate::{JobState, Submission, User, Version, timeouts};
+use crate::{JobState, ReplicaSetId, ReplicaState, Submission, User, Version, timeouts};
 
 /// What a draft's commit has left for its publication to do.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,6 +34,8 @@ pub(super) struct Draft {
     is_ttl_asked: bool,
     /// The room that its job was promised.
     reservation: Reservation,
+    /// The members of its sets that were still filling when it reached them, and their incarnations.
+    early: BTreeMap<ReplicaSetId, BTreeMap<NodeId, u64>>,
 }
 
 /// How long a draft stays once it is current.
@@ -74,9 +79,40 @@ impl State {
             (self.current_number(&output), self.running[&version.cells.job].reservation);
         let entry = Entry { charge: entry.charge.saturating_sub(shared), ..entry };
         self.publish(version, entry, Some(self.clock_ms + timeouts::UPLOAD_MS));
+        let early = self.filling_members(version.cells);
         let draft =
-            Draft { batch, output, over, shared, life, is_ttl_asked: is_asked, reservation };
+            Draft { batch, output, over, shared, life, is_ttl_asked: is_asked, reservation, early };
         self.amend(&version.name, |name| name.draft = Some(Box::new(draft)));
+    }
+
+    fn filling_members(&self, cells: StageId) -> BTreeMap<ReplicaSetId, BTreeMap<NodeId, u64>> {
+        let filling = |id: ReplicaSetId| {
+            let nodes = self.sets[&id].with(ReplicaState::Filling);
+            (id, BTreeMap::from_iter(nodes.filter_map(|it| Some((it, self.incarnation(it)?)))))
+        };
+        let sets = self.versions[&cells].shards.iter().map(|shard| shard.set);
+        sets.map(filling).filter(|(_, nodes)| !nodes.is_empty()).collect()
+    }
+
+    /// Refuses a [checked](Self::check_draft) draft that lacks a copy. Its own commit may be hours old.
+    pub(super) fn check_draft_copies(&self, name: &str, silent: &BTreeSet<NodeId>) -> Result<()> {
+        let Draft { output, early, .. } = self.names[name].draft.as_deref().expect("it is a draft");
+        let is_whole = |id: ReplicaSetId| {
+            let set = &self.sets[&id];
+            let has_copy = |node: &NodeId| {
+                let receipt = early.get(&id).and_then(|it| it.get(node).copied());
+                set.replicas[node] == ReplicaState::Settled
+                    || receipt.is_some() && receipt == self.incarnation(*node)
+            };
+            let copies = set.members().filter(|it| !silent.contains(it)).filter(has_copy);
+            copies.count() >= set.size(self.copies) as usize
+        };
+        ensure!(
+            self.versions[&self.entry(name, None)?.cells].shards.iter().all(|it| is_whole(it.set)),
+            Conflict,
+            "a node that held {output:?} was lost while the dataset was being written; write it again"
+        );
+        Ok(())
     }
 
     /// The name that a draft is to have, if it may have it now.

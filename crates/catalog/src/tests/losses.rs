@@ -3,14 +3,15 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
+use halocline_core::{Digest, ErrorKind};
 use halocline_platform::sim::NetFaults;
 use tokio::time::sleep;
 
 use super::{
-    fixtures::{commit, creation},
+    fixtures::{commit, committed, creation, user},
     rig::{Rig, seconds, until},
 };
-use crate::{ReplicaState, Stats, Verdict};
+use crate::{Act, Publication, ReplicaState, Stats, Submission, Verdict};
 
 #[tokio::test(start_paused = true)]
 async fn a_call_outlasts_a_leader_that_is_killed_or_falls_silent() {
@@ -125,4 +126,31 @@ async fn a_commit_that_cites_a_silent_node_is_refused() {
     let finish = |it| catalog.finish(job.id, job.fence, commit([it]), Stats::default());
     assert_eq!(finish(receipts).await.unwrap(), Verdict::Stale(Vec::new()));
     assert!(matches!(finish(rig.receipts(&ranks[4..7])).await, Ok(Verdict::Ended(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_publication_that_rests_on_a_silent_node_is_refused_for_good() {
+    let rig = Rig::founded(1, 8).await;
+    let ranks = rig.by_rank().await;
+    let (catalog, receipts) = (rig.node(ranks[0]).clone(), rig.receipts(&ranks[5..]));
+    let (batch, lost) = (Digest::default(), receipts[2].node);
+    let job = catalog.submit(Submission { batch: Some(batch), ..creation("a", "sea.u") }).await;
+    let job = job.unwrap();
+    let verdict = catalog.finish(job.id, job.fence, commit([receipts]), Stats::default()).await;
+    let act = Act::Publish(Publication {
+        name: "sea".into(),
+        batch,
+        variables: vec!["u".into()],
+        drafts: vec![committed(verdict.unwrap()).name],
+        onto: None,
+        ttl: None,
+        silent: <_>::default(),
+    });
+    rig.isolate(&ranks[7..]);
+    until("a silence", async || (!catalog.hears(lost)).then_some(())).await;
+    let refusal = catalog.act("publish", &user("ann"), act.clone()).await.unwrap_err();
+    assert!(refusal.kind == ErrorKind::Conflict && refusal.message.contains("was lost"));
+    rig.net.heal();
+    until("its return", async || catalog.hears(lost).then_some(())).await;
+    assert_eq!(catalog.act("publish", &user("ann"), act).await, Err(refusal));
 }

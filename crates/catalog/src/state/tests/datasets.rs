@@ -83,7 +83,8 @@ impl State {
 
 fn publication(batch: u8, drafts: Vec<String>) -> Publication {
     let (batch, variables) = (Digest::of_value(&batch), BOTH.map(String::from).into());
-    Publication { name: "sea".into(), batch, variables, drafts, onto: None, ttl: None }
+    let silent = <_>::default();
+    Publication { name: "sea".into(), batch, variables, drafts, onto: None, ttl: None, silent }
 }
 
 #[test]
@@ -255,4 +256,21 @@ fn a_dataset_with_an_archive_keeps_only_the_ttls_that_were_asked_for() {
             [ttl.map(|_| HOUR_MS); 2]
         );
     }
+}
+
+#[test]
+fn a_draft_that_has_lost_a_copy_is_not_published() {
+    let mut state = State::with_users();
+    let whole = state.draft_whole(0);
+    let unheard = Publication { silent: [NodeId(3)].into(), ..whole.clone() };
+    assert_eq!(kind(state.issue(unheard)), Some(ErrorKind::Conflict));
+    state.start_node(3, 3);
+    assert_eq!(kind(state.issue(whole)), Some(ErrorKind::Conflict));
+
+    // The node has the new drafts, though it has not yet vouched for the rest of their set.
+    let again = state.draft_whole(1);
+    state.issue(again).unwrap();
+    let append = state.draft_append(2, &BOTH);
+    state.start_node(3, 3);
+    assert_eq!(kind(state.issue(append)), Some(ErrorKind::Conflict));
 }

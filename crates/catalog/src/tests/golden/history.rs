@@ -196,7 +196,8 @@ impl History {
             self.commit(job);
         }
         let (name, variables, drafts) = ("sea".into(), vec!["u".into()], drafts.split_off(1));
-        let all = crate::Publication { name, batch, variables, drafts, onto: None, ttl: None };
+        let (onto, ttl, silent) = (None, None, <_>::default());
+        let all = crate::Publication { name, batch, variables, drafts, onto, ttl, silent };
         for act in [Act::Publish(all), Act::Abandon { batch }] {
             self.run(change::Act { request_id: "dataset".into(), user: user("ann"), act });
         }
