@@ -132,7 +132,9 @@ impl Client {
             };
             let drafts = draft().await?;
             match self.publish(write, basis, drafts).await {
-                Err(cause) if cause.kind == ErrorKind::Conflict && losses + 1 < TRIES => {}
+                // A draft is gone once the version that it was to replace has been pruned.
+                Err(Error { kind: ErrorKind::Conflict | ErrorKind::Gone, .. })
+                    if losses + 1 < TRIES => {}
                 outcome => return Ok(outcome?),
             }
             self.end_batch(&write.batch).await?;

@@ -181,6 +181,15 @@ impl State {
         }
     }
 
+    /// Drops the drafts that were to replace a version which has expired. They can never be published,
+    /// and nobody is charged for the cells that they share with it.
+    pub(super) fn purge_drafts_over(&mut self, output: &str, number: u64) {
+        let over = self.drafts(|it| it.output == output && it.over == Some(number));
+        for name in Vec::from_iter(over.map(|(name, _)| name.clone())) {
+            self.purge(&name);
+        }
+    }
+
     /// Leaves a draft's cells for a second try to reuse, as if its job had been cancelled.
     fn drop_draft(&mut self, name: &str) {
         let reservation = self.names[name].draft.as_ref().expect("it is a draft").reservation;
@@ -222,7 +231,11 @@ impl State {
     }
 
     fn drafts_of(&self, batch: Digest) -> impl Iterator<Item = (&String, &Name)> {
+        self.drafts(move |it| it.batch == batch)
+    }
+
+    fn drafts(&self, is_meant: impl Fn(&Draft) -> bool) -> impl Iterator<Item = (&String, &Name)> {
         let unnamed = self.names.range(".".to_owned().."/".to_owned());
-        unnamed.filter(move |(_, it)| it.draft.as_ref().is_some_and(|it| it.batch == batch))
+        unnamed.filter(move |(_, it)| it.draft.as_deref().is_some_and(&is_meant))
     }
 }

@@ -184,6 +184,9 @@ impl State {
         if is_unnamed(name) && self.names[name].readable.is_empty() {
             self.names.remove(name);
         }
+        if !is_unnamed(name) {
+            self.purge_drafts_over(name, number);
+        }
     }
 
     /// Makes all of a name's versions unreadable.

@@ -274,3 +274,16 @@ fn a_draft_that_has_lost_a_copy_is_not_published() {
     state.start_node(3, 3);
     assert_eq!(kind(state.issue(append)), Some(ErrorKind::Conflict));
 }
+
+#[test]
+fn a_draft_goes_with_the_version_whose_cells_it_shares() {
+    let mut state = State::with_sea();
+    let append = state.draft_append(1, &BOTH);
+    state.rm("purge", "sea.u", true).unwrap();
+    assert_eq!(append.drafts.iter().filter(|it| state.names.contains_key(*it)).count(), 1);
+    state.create("sea.v", &[[1, 2, 3]]);
+    let all = crate::Pruning { scope: crate::Scope::User("ann".into()), keep: 0 };
+    state.ask("ann", Act::Prune(all)).unwrap();
+    assert_eq!(state.versions.len(), 2, "only the record and the new variable are kept");
+    assert_eq!(kind(state.issue(append)), Some(ErrorKind::Gone));
+}
