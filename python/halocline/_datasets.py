@@ -74,6 +74,7 @@ def import_dataset(
     dim = options.get("append_dim")
     request = {k: bool(options.get(k)) for k in ("allow_unwritten", "unverified")}
     request["no_valid_range"] = not options.get("valid_range", True)
+    request["append"] = bool(dim)
     asked = {"sources": urls(sources), "variables": variables}
     concat_dim = {"concat_dim": options.get("concat_dim") or dim}
     found = client._session.call(

@@ -299,3 +299,32 @@ def test_an_append_that_has_ended_is_repeated_only_on_purpose(
     client.restore(command[2])
     site.run(*command)
     assert client[f"{name}.u"].read().tolist() == [0, 1, 2, 1, 3, 4]
+
+
+@pytest.mark.parametrize("reader", ["", "file://", "python"])
+@pytest.mark.parametrize("dtype", ["f8", "i4"])
+def test_an_append_converts_bounds_from_another_origin(
+    site: Cluster, client: Client, folder: Path, reader: str, dtype: str
+) -> None:
+    def night(day: int, start: str = "00:00") -> Path:
+        attrs = {"units": f"hours since 2026-01-0{day} {start}", "bounds": "edges"}
+        edges = ("time", "side"), np.array([[0, 24]], dtype)
+        data = {"sst": ("time", [day]), "edges": edges}
+        xr.Dataset(data, {"time": ("time", [12.0], attrs)}).to_netcdf(path := folder / fresh())
+        return path
+
+    def append(*paths: Path) -> None:
+        if reader == "python":
+            client.import_dataset(name, [it.as_uri() for it in paths], append_dim="time")
+        else:
+            site.run("import", *(f"{reader}{it}" for it in paths), name, *how)
+
+    name, how = fresh(), ["--dataset", "--append-dim=time"]
+    site.run("import", night(1), name, "--dataset")
+    append(night(2))
+    append(night(3), night(4))
+    assert cells(client, name)["edges"] == [[0, 24], [24, 48], [48, 72], [72, 96]]
+    assert str(client.dataset(name).compute().edges.values[-1, 0]).startswith("2026-01-04T00")
+    if dtype == "i4":
+        refusal = site.run("import", night(5, "00:30"), name, *how, check=False)
+        assert "int32 cannot hold them" in refusal.stderr

@@ -62,10 +62,12 @@ pub fn wanted(request: &ContentsRequest) -> Wanted {
         allow_unwritten,
         unverified,
         no_valid_range,
+        append,
         ..
     } = request.clone();
     Wanted {
         variables,
+        is_append: append,
         question: Question {
             dim,
             no_valid_range,

@@ -76,10 +76,11 @@ async fn prepare(api: &Api, user: &User, request: NewImport) -> Result<(Origin, 
     let NewImport { output, mut sources, variable, concat_dim, chunks, append_dim, region, .. } =
         request;
     let (dim, key) = (concat_dim.or_else(|| append_dim.clone()), request.key.map(Key::given));
-    let (mut onto, mut keys) = (None, Keys::default());
+    let (mut onto, mut onto_scale, mut keys) = (None, None, Keys::default());
     if append_dim.is_some() || region.is_some() {
         let (base, stored) = edit::base(api, &output).await?;
         (onto, keys) = (Some(base.schema.dtype), Keys::read(&edit::records(&base, &stored)?));
+        onto_scale = Some(halocline_formats::Scale::of(&stored.attrs));
     }
     let question = Question {
         variable: variable.clone(),
@@ -87,6 +88,7 @@ async fn prepare(api: &Api, user: &User, request: NewImport) -> Result<(Origin, 
         dim,
         no_valid_range: request.no_valid_range,
         onto,
+        onto_scale,
         assume_same: request.assume_same,
         allow_unwritten: request.allow_unwritten,
         unverified: request.unverified,

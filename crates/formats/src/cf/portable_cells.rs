@@ -1,12 +1,14 @@
 //! Cells that are dates, written so that other programs find the dates in them that Halocline does.
 
-use halocline_core::{Attrs, CoordValues, DType, Labels, Result};
+use halocline_core::{Attrs, CoordValues, DType, Labels, Result, ensure};
+use serde::{Deserialize, Serialize};
 
 use super::{
-    Scale, TimeUnits, Timeline, is_time,
+    Scale, Sense, TimeUnits, Timeline, is_time,
     portable::{Encoding, SINCE, portable, respell},
     text,
 };
+use crate::numbers::{cast, cells};
 
 /// The origin of some cells' units, as a coordinate.
 fn origin(attrs: &Attrs) -> halocline_core::Coord {
@@ -50,15 +52,15 @@ pub fn shield_unread_cells(attrs: &mut Attrs, dtype: DType) {
     }
 }
 
-/// The conversion of bounds to the units that an export gives their coordinate, as CF requires.
-#[derive(Clone)]
+/// The conversion of bounds to the units that their coordinate is given, as CF requires.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Recount {
     from: (Scale, DType),
     to: Scale,
 }
 
 impl Recount {
-    /// That of the variable `name`, if it holds bounds in other units. Its labels get the new ones.
+    /// That of an export of the variable `name`, if it holds bounds in other units. Its labels get the new ones.
     pub fn new(name: &str, dtype: DType, labels: &mut Labels) -> Option<Self> {
         let owns = |attrs: &Attrs| {
             ["bounds", "climatology"].iter().any(|it| text(attrs, it) == Some(name))
@@ -71,6 +73,32 @@ impl Recount {
         Scale::forget_time(&mut labels.attrs);
         labels.attrs.extend(origin(&due).attrs);
         Some(recount)
+    }
+
+    /// That of bounds which are dates in other units than stored ones. Their `attrs` get those units.
+    pub fn onto(to: &Scale, dtype: DType, attrs: &mut Attrs) -> Option<Self> {
+        let from = Scale::of(attrs);
+        [&from, to].iter().all(|it| it.sense() == Sense::Date).then_some(())?;
+        from.step().and(to.step())?;
+        from.check_same_times(to).err()?;
+        to.count(&origin(attrs)).ok()?;
+        to.mark(attrs);
+        Some(Self { from: (from, dtype), to: to.clone() })
+    }
+
+    /// Some of its cells in this type, unless that would change them.
+    pub fn apply_as(&self, dtype: DType, bytes: &[u8]) -> Result<Vec<u8>> {
+        let wide = self.apply(bytes)?;
+        let narrow = cast(wide.clone(), DType::Float64, dtype);
+        let back = cast(narrow.clone(), dtype, DType::Float64);
+        let most = if dtype.is_float() { f64::MAX } else { 2_f64.powi(53) };
+        let is_kept = |(a, b): (f64, f64)| a == b && a.abs() < most || a.is_nan() && b.is_nan();
+        ensure!(
+            cells(&wide).zip(cells(&back)).all(is_kept),
+            Invalid,
+            "its bounds count from another origin, and {dtype} cannot hold them in the array's units"
+        );
+        Ok(narrow)
     }
 
     /// Some of its cells, as float64.

@@ -1,6 +1,7 @@
 //! What the numbers of cells or of a coordinate mean. Steps compare and convert labels only by this.
 
 use halocline_core::{Attrs, Coord, CoordValues, DType, Result, ensure, error};
+use serde::{Deserialize, Serialize};
 
 use super::{
     Date, Meaning, TimeUnits, chain, counts, counts_time,
@@ -30,7 +31,7 @@ pub enum Sense {
 }
 
 /// The units, calendar and direction of some numbers.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Scale {
     /// The numbers 0 and 1, with those attributes.
     ticks: Coord,

@@ -69,6 +69,8 @@ pub struct Wanted {
     pub variables: Vec<String>,
     /// How each will be read.
     pub question: Question,
+    /// Whether they are for an append, which converts bounds to the stored units.
+    pub is_append: bool,
 }
 
 impl Wanted {
@@ -104,7 +106,7 @@ impl Contents {
             };
             variable.file = (!is_along).then(|| first.clone());
         }
-        let (differing, all) = contents.compare(files, &described, wanted.ranges())?;
+        let (differing, all) = contents.compare(files, &described, wanted)?;
         for name in differing {
             ensure!(
                 !wanted.variables.contains(&name),
@@ -162,15 +164,16 @@ impl Contents {
         }
     }
 
-    /// What would be taken from the first file alone, but is not known to be the same in all. Bounds
-    /// that are joined must have the same units. It gives every file's data variables too.
+    /// What would be taken from the first file alone, but is not known to be the same in all. New
+    /// bounds that are joined must have the same units. It gives every file's data variables too.
     fn compare(
         &self,
         files: &Arc<dyn Files>,
         described: &Described,
-        ranges: Ranges,
+        wanted: &Wanted,
     ) -> Result<(Vec<String>, BTreeSet<String>)> {
-        let arrays = self.variables.iter().filter(|it| it.is_bounds || it.file.is_some());
+        let (ranges, all) = (wanted.ranges(), self.variables.iter());
+        let arrays = all.filter(|it| it.is_bounds && !wanted.is_append || it.file.is_some());
         let arrays = arrays.map(|it| (it.name.clone(), it.file.is_some(), None));
         let is_kept = |name: &&String| {
             self.variables.iter().any(|it| it.file.is_some() && it.coords.contains(name))

@@ -55,7 +55,7 @@ use self::{
 };
 use crate::{
     LaterMeanings, Meaning,
-    cf::{self, Decoded, Decoder, NOT_A_TIME, Ranges},
+    cf::{self, Decoded, Decoder, NOT_A_TIME, Ranges, Recount, Scale},
     files::{Blob, Files, Pinned, Pins, changed, fault},
     grid,
     integrity::records,
@@ -83,6 +83,7 @@ pub struct Description {
     pub absent_chunks: u64,
     /// A hash of the state of every file that was read for it, its coordinates' included.
     pub state: Digest,
+    is_bounds: bool,
 }
 
 /// The series that a file is one of.
@@ -104,6 +105,8 @@ pub struct Address {
     ranges: Ranges,
     /// See [`Variable::has_rounded_attrs`]. A store may show it only in a file that is not pinned.
     has_rounded_attrs: bool,
+    /// How bounds are converted, and the type that they get.
+    recount: Option<(Recount, DType)>,
 }
 
 /// A variable's cells.
@@ -111,6 +114,7 @@ pub struct Opened {
     files: Arc<Pinned>,
     decoder: Decoder,
     stored: Stored,
+    recount: Option<(Recount, DType)>,
 }
 
 impl Description {
@@ -158,7 +162,15 @@ impl Description {
             note_mappings(&dataset, variable, &mut labels)?;
             let (root, pins) = (root.clone(), Arc::new(pins));
             let &Variable { ref path, has_rounded_attrs, .. } = variable;
-            let address = Address { root, variable: path.clone(), pins, ranges, has_rounded_attrs };
+            let is_bounds = roles::bounded(&dataset, variable).is_some();
+            let address = Address {
+                root,
+                variable: path.clone(),
+                pins,
+                ranges,
+                has_rounded_attrs,
+                recount: None,
+            };
             let state = watched.state();
             Ok(Self {
                 address,
@@ -171,9 +183,21 @@ impl Description {
                 masked_labels,
                 absent_chunks,
                 state,
+                is_bounds,
             })
         };
         watched.vouch(read)
+    }
+
+    /// Converts bounds of dates to the units and type of stored ones, as their coordinate will be.
+    pub fn recount_bounds(&mut self, scale: &Scale, dtype: DType) {
+        if self.is_bounds
+            && let Some(recount) = Recount::onto(scale, self.schema.dtype, &mut self.labels.attrs)
+        {
+            halocline_core::drop_ranges(&mut self.labels.attrs);
+            self.address.recount = Some((recount, dtype));
+            (self.schema.dtype, self.packing) = (dtype, None);
+        }
     }
 }
 
@@ -288,26 +312,32 @@ impl Address {
             let variable = variable.ok_or_else(|| fault(&changed()))?;
             let decoder = dataset.decoder(variable, self.ranges)?;
             let stored = dataset.file.numbers(variable, decoder.declared)?;
-            Ok(Opened { files: files.clone(), decoder, stored })
+            Ok(Opened { files: files.clone(), decoder, stored, recount: self.recount.clone() })
         };
         files.vouch(open)
     }
 
     /// A hash that differs whenever the variable's cells might.
     pub fn fingerprint(&self) -> Digest {
-        let Self { root: _, variable, pins, ranges, has_rounded_attrs } = self;
-        Digest::by_names(&(DECODING_VERSION, variable, pins, ranges, has_rounded_attrs))
+        let Self { root: _, variable, pins, ranges, has_rounded_attrs, recount } = self;
+        let read = Digest::by_names(&(DECODING_VERSION, variable, pins, ranges, has_rounded_attrs));
+        recount.as_ref().map_or(read, |recount| Digest::by_names(&(read, recount)))
     }
 }
 
 impl Opened {
     pub fn dtype(&self) -> DType {
-        self.decoder.dtype
+        self.recount.as_ref().map_or(self.decoder.dtype, |it| it.1)
     }
 
     /// The decoded cells of a region.
     pub fn read(&self, region: &Region) -> Result<Decoded> {
-        self.decoder.decode(self.files.vouch(|| self.stored.read_once(region))?)
+        let mut decoded =
+            self.decoder.decode(self.files.vouch(|| self.stored.read_once(region))?)?;
+        if let Some((recount, dtype)) = &self.recount {
+            decoded.cells = recount.apply_as(*dtype, &decoded.cells)?;
+        }
+        Ok(decoded)
     }
 }
 

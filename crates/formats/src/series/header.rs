@@ -16,7 +16,7 @@ use super::{
     coords, order, room,
 };
 use crate::{
-    cf::{self, Meaning, Ranges},
+    cf::{self, Meaning, Ranges, Scale},
     files::{Files, about_file, changed, fault},
     grid,
     integrity::ExportedGrid,
@@ -42,6 +42,8 @@ pub struct Question {
     pub no_valid_range: bool,
     /// The type of the array that the cells are to be written to, if it exists.
     pub onto: Option<DType>,
+    /// What that array's numbers mean.
+    pub onto_scale: Option<Scale>,
     /// Whether the user vouches for files whose names, units or coordinates differ or are absent.
     pub assume_same: bool,
     /// The labels that no two steps may share, or else the only time along the dimension.
@@ -220,7 +222,12 @@ impl Question {
         };
         let joined = self.dim.as_deref().map(|dim| Joined { dim, files: self.files.max(1) });
         let waivers = Waivers { unwritten: self.allow_unwritten, unverified: self.unverified };
-        Description::read(files, path, self.variable.as_deref(), ranges, joined, waivers)
+        let mut file =
+            Description::read(files, path, self.variable.as_deref(), ranges, joined, waivers)?;
+        if let Some((scale, dtype)) = self.onto_scale.as_ref().zip(self.onto) {
+            file.recount_bounds(scale, dtype);
+        }
+        Ok(file)
     }
 
     fn header(&self, path: &Path, file: Description) -> Result<Header> {

@@ -204,13 +204,15 @@ impl Import<'_> {
 }
 
 async fn contents(given: &Arguments, client: &Client) -> Result<Contents> {
+    let Placing { append_dim, .. } = given.placing.clone().into();
     let request = ContentsRequest {
         sources: given.urls()?,
         variables: given.variables.clone(),
-        concat_dim: given.concat_dim.clone().or(Placing::from(given.placing.clone()).append_dim),
+        concat_dim: given.concat_dim.clone().or(append_dim.clone()),
         allow_unwritten: given.allow_unwritten,
         unverified: given.unverified,
         no_valid_range: given.no_valid_range,
+        append: append_dim.is_some(),
     };
     if !request.sources.is_empty() {
         return Ok(client.contents(&request).await?);

@@ -248,6 +248,10 @@ impl Arguments {
             variable,
             dim,
             no_valid_range: self.no_valid_range,
+            onto_scale: base
+                .as_ref()
+                .and_then(|it| it.attrs.as_ref())
+                .map(halocline_formats::Scale::of),
             onto: base.map(|base| base.schema.dtype),
             assume_same,
             key,

@@ -81,6 +81,9 @@ pub struct ContentsRequest {
     /// As for an import.
     #[serde(default)]
     pub no_valid_range: bool,
+    /// Whether they are to be appended to a dataset.
+    #[serde(default)]
+    pub append: bool,
 }
 
 /// Asks for the state of some files.
