@@ -4,9 +4,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
+import xarray as xr
 
 import halocline
 from conftest import started
+from support import location
 from test_bounds import peak_mib
 from test_http import Http
 
@@ -51,3 +53,19 @@ def test_many_large_plans_at_once_stay_within_the_memory_limit(tmp_path: Path) -
             plans = [{"source": "a", "steps": [pad]}] * 32
             list(pool.map(lambda plan: http.ok("POST", "/v1/plan", plan), plans))
         assert peak_mib(cluster) <= 512 + 100
+
+
+def test_the_fixed_variables_of_a_dataset_are_compared_in_slabs(tmp_path: Path) -> None:
+    (folder := tmp_path / "files").mkdir()
+    (tmp_path / "locations.toml").write_text(location(folder))
+    for day, rows in enumerate([100, 300]):
+        depth, tide = np.ones((4000, 4000)), np.ones((1100, 1000), "i1")
+        tide[-1, -1] = day
+        data = {"depth": (("y", "x"), depth), "tide": (("j", "i"), tide), "sst": ("time", [1.0])}
+        packed = {"depth": {"zlib": True, "complevel": 1, "chunksizes": (rows, 4000)}}
+        xr.Dataset(data, {"time": [day]}).to_netcdf(folder / f"{day}.nc", encoding=packed)
+    with started(tmp_path / "cluster", "--locations", tmp_path / "locations.toml") as cluster:
+        session, idle = halocline.connect(cluster.dir)._session, peak_mib(cluster)
+        request = {"sources": [f"file://{folder}/*.nc"], "concat_dim": "time"}
+        assert session.call("POST", "/v1/contents", request, 300)["left_out"] == ["tide"]
+        assert peak_mib(cluster) - idle < depth.nbytes >> 20

@@ -6,7 +6,9 @@ use std::{
     sync::Arc,
 };
 
-use halocline_core::{Attrs, CoordValues, DType, Digest, ErrorKind, Labels, Result, ensure, error};
+use halocline_core::{
+    Attrs, CoordValues, DType, Digest, ErrorKind, Labels, Region, Result, ensure, error,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -23,8 +25,10 @@ use crate::{
     integrity::Manifest,
 };
 
-/// The largest variable that is compared between files, and so read whole.
+/// The largest variable that is compared between files.
 const COMPARED_BYTES: u64 = 256 << 20;
+/// It is hashed in slabs of up to this many cells.
+const SLAB_CELLS: u64 = 1 << 20;
 
 /// What the first by name of some files holds.
 #[derive(Default, Serialize)]
@@ -338,7 +342,18 @@ fn fingerprint(
     if is_whole {
         let labels = roles::coordinates(dataset, variable)?;
         for part in labels.into_iter().filter(|it| !it.dims.is_empty()).chain([variable]) {
-            let values = with_one_nan(coords::read(dataset, part, ranges)?.0.values);
+            let hash = |slab: Region| {
+                let (read, _) = coords::read_box(dataset, part, &slab, ranges)?;
+                Ok(Digest::of_value(&with_one_nan(read.values)))
+            };
+            let whole = Region::of_shape(&part.shape);
+            let values: Vec<_> = match part.content != Content::Text && whole.cells() > SLAB_CELLS {
+                true => {
+                    let sides = grid::rows(&part.shape, 1, SLAB_CELLS);
+                    grid::pieces(&whole, &sides).map(hash).collect::<Result<_>>()?
+                }
+                false => vec![hash(whole)?],
+            };
             parts.push(Digest::of_value(&(part.name(), &part.dims, &part.shape, values)));
         }
     }

@@ -132,7 +132,17 @@ fn dates_along(
 
 /// A variable as a coordinate, and the number of its cells that a valid range masked.
 pub fn read(dataset: &Dataset, coord: &Variable, ranges: Ranges) -> Result<(Coord, u64)> {
-    let mut values = values(dataset, coord, ranges).map_err(about(coord))?;
+    read_box(dataset, coord, &Region::of_shape(&coord.shape), ranges)
+}
+
+/// The same with the values of only a box, unless they are text.
+pub fn read_box(
+    dataset: &Dataset,
+    coord: &Variable,
+    region: &Region,
+    ranges: Ranges,
+) -> Result<(Coord, u64)> {
+    let mut values = values(dataset, coord, region, ranges).map_err(about(coord))?;
     let mut masked = 0;
     if let CoordValues::Numbers(dtype, bytes) = &mut values {
         let mut cells = Vec::from(std::mem::take(bytes));
@@ -151,13 +161,18 @@ fn count_values(value: &Value) -> usize {
     }
 }
 
-fn values(dataset: &Dataset, coord: &Variable, ranges: Ranges) -> Result<CoordValues> {
+fn values(
+    dataset: &Dataset,
+    coord: &Variable,
+    region: &Region,
+    ranges: Ranges,
+) -> Result<CoordValues> {
     if coord.content == Content::Text {
         return Ok(CoordValues::Text(dataset.file.text(coord)?));
     }
     let unranged = dataset.decoder(coord, Ranges::Ignore)?;
     let stored = dataset.file.numbers(coord, unranged.declared)?;
-    let cells = stored.read(&Region::of_shape(&coord.shape))?;
+    let cells = stored.read(region)?;
     // CF allows a dimension's own coordinate no missing values, so none is presumed missing.
     let is_ranged = ranges != Ranges::Ignore && coord.dims != [coord.name()];
     let decoder = dataset.decoder(coord, if is_ranged { Ranges::Mask } else { Ranges::Ignore })?;
