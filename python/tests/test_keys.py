@@ -216,3 +216,17 @@ def test_an_array_that_was_stored_without_its_dates_takes_no_later_one_twice(
     site.client.put(name, seen("0a", made=("obs", DAYS[[7]])), append_dim="obs")
     with pytest.raises(halocline.Invalid, match="--key none"):
         site.client.put(name, seen("0a", made=("obs", DAYS[[8]])), append_dim="obs")
+
+
+@pytest.mark.parametrize("ending", [".zarr", ".nc"])
+def test_a_key_outlasts_an_export_that_renames_its_coordinate(site: Importer, ending: str) -> None:
+    def cast(number: int) -> xr.DataArray:
+        return xr.DataArray([1.0], {"cast number": ("obs", [number])}, "obs")
+
+    site.client.put(name := fresh(), cast(1), key="cast number")
+    site.cluster.run("export", name, path := site.path(ending))
+    name = site.load(path).name
+    grown = site.client.put(name, cast(2), append_dim="obs")
+    assert grown.coords["cast number"].values.tolist() == [1, 2]
+    with pytest.raises(halocline.Invalid, match="already has"):
+        site.client.put(name, cast(1), append_dim="obs")

@@ -1,11 +1,14 @@
 //! What a restored array needs, and other readers of an export must not see: what it remembers of
-//! its sources, its keys, its grid, and its attributes that name a variable which is not exported.
+//! its sources, its keys, its grid, its coordinates' own names, and its attributes that name a variable
+//! which is not exported.
 //!
 //! A Zarr export keeps the records in its manifest. A NetCDF export keeps them in a gap before its
 //! first variable, which readers pass over and copies leave out. The gap holds them as JSON, then
 //! the length of that as four little-endian bytes, and then [`MAGIC`].
 
-use halocline_core::{Attrs, Labels};
+use std::collections::BTreeMap;
+
+use halocline_core::{Attrs, Keys, Labels};
 use serde_json::Value;
 
 use super::ExportedGrid;
@@ -15,6 +18,9 @@ const MAGIC: &[u8; 20] = b"halocline records 1\n";
 
 /// The record of attributes such as `bounds`, by their coordinate's name. The array's have none.
 const DANGLING: &str = "dangling";
+
+/// The record of each renamed coordinate's own name, by the one that it has in the file.
+const RENAMED: &str = "renamed";
 
 /// In a NetCDF file of several arrays, the records of each by its name.
 const MEMBERS: &str = "members";
@@ -43,6 +49,22 @@ pub fn for_export(attrs: &Attrs, filed: &mut Labels, others: &[String]) -> Attrs
     of(attrs).into_iter().chain([(DANGLING.into(), dangling.into())]).collect()
 }
 
+/// Notes the coordinates that an export has renamed. A dimension keeps its new name, so its key follows.
+pub fn note_renames(records: &mut Attrs, renames: &BTreeMap<String, String>, dims: &[String]) {
+    let follow =
+        |name: String| renames.get(&name).filter(|_| dims.contains(&name)).cloned().unwrap_or(name);
+    let keys = Keys::read(records).0.into_iter().map(|(dim, mut key)| {
+        key.labels = key.labels.into_iter().map(follow).collect();
+        (follow(dim), key)
+    });
+    Keys(keys.collect()).write(records);
+    let coords = renames.iter().filter(|(own, _)| !dims.contains(own));
+    let coords = Attrs::from_iter(coords.map(|(own, filed)| (filed.clone(), own.as_str().into())));
+    if !coords.is_empty() {
+        records.insert(RENAMED.into(), coords.into());
+    }
+}
+
 /// Gives an export's labels back their records. It gives the name of the variable that the cells
 /// first came from, if that is known.
 pub fn restore(mut records: Attrs, labels: &mut Labels) -> Option<String> {
@@ -50,6 +72,11 @@ pub fn restore(mut records: Attrs, labels: &mut Labels) -> Option<String> {
         let own = records.get(DANGLING).and_then(|all| all[owner].as_object());
         attrs.extend(own.cloned().unwrap_or_default());
         cf::unshield(attrs);
+    }
+    for coord in &mut labels.coords {
+        if let Some(own) = records.get(RENAMED).and_then(|all| all[&coord.name].as_str()) {
+            coord.name = own.into();
+        }
     }
     let name = records.shift_remove(Labels::SOURCE_VARIABLE);
     labels.attrs.extend(of(&records));

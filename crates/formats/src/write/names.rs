@@ -31,6 +31,7 @@ pub fn filed(
     };
     respell_cells(&mut filed.attrs);
     let mut records = records::for_export(&labels.attrs, &mut filed, &beside.names);
+    records::note_renames(&mut records, &renames, &schema.dims);
     records.extend([ExportedGrid::record(schema)]);
     let unindexed = filed.coords.iter().filter(|coord| !coord.dims.contains(&coord.name));
     let unindexed = unindexed.filter(|coord| !beside.scalars.contains(&coord.name));
