@@ -1,4 +1,4 @@
-"""The command line: `python3 -m history record | check | faults | sweep`."""
+"""The command line: `python3 -m history record | check | faults | datasets | sweep`."""
 
 import argparse
 import os
@@ -6,10 +6,12 @@ import sys
 from dataclasses import fields
 from pathlib import Path
 
+from history.checker.datasets import check_datasets
 from history.checker.report import Report, check
 from history.faults.cluster import FaultError, running
 from history.faults.nemesis import EVERY_KIND, KINDS, Nemesis
 from history.log import load
+from history.recorder.publisher import record_datasets
 from history.recorder.run import Load, record
 from history.recorder.wire import Wire
 from history.sweep import Sweep, sweep
@@ -39,8 +41,13 @@ def _parser() -> argparse.ArgumentParser:
     checker = commands.add_parser("check", help="check a history against the promises")
     checker.add_argument("file", type=Path)
     faults = commands.add_parser("faults", help="record on a failing local cluster, and check")
+    sets = commands.add_parser("datasets", help="the same, with writes and reads of datasets")
     sweeper = commands.add_parser("sweep", help="check larger arrays of odd shapes, one by one")
-    for command, kinds, bricks in [(faults, KINDS, "1KiB"), (sweeper, (), "auto")]:
+    for command, kinds, bricks in [
+        (faults, KINDS, "1KiB"),
+        (sets, KINDS, "1KiB"),
+        (sweeper, (), "auto"),
+    ]:
         command.add_argument("--dir", required=True, type=Path, help="a new folder for it all")
         command.add_argument("--binary", default=os.environ.get("HALOCLINE_BIN", "halocline"))
         command.add_argument("--nodes", type=int, default=7)
@@ -50,7 +57,7 @@ def _parser() -> argparse.ArgumentParser:
             "--as-if-large", action="store_true", help="share reading and store rims at any size"
         )
         command.add_argument("--parity", action="store_true", help="use parity at any size")
-    for command, options in [(recorder, Load), (faults, Load), (sweeper, Sweep)]:
+    for command, options in [(recorder, Load), (faults, Load), (sets, Load), (sweeper, Sweep)]:
         for field in fields(options):
             text = f"{_HELP[field.name]} (default {field.default})"
             command.add_argument(f"--{field.name}", type=int, default=field.default, help=text)
@@ -83,6 +90,9 @@ def main() -> int:
             miscalculates = "miscalculate" in args.kinds
             report = sweep(cluster.wire(), args.dir, work, nemesis, cluster.files, miscalculates)
             return _show(report)
+        if args.command == "datasets":
+            record_datasets(cluster.wire(), path, work, [nemesis] if nemesis else [])
+            return _show(check_datasets(load(path)))
         record(cluster.wire(), path, work, [nemesis] if nemesis else [], cluster.files)
     return _show(check(load(path)))
 
