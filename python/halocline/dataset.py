@@ -186,8 +186,6 @@ class Dataset(Strict, Mapping[str, Plan]):
 
     def _without_loose_bounds(self, selected: Dataset) -> Dataset:
         """A selection, less the bounds whose coordinate it has dropped."""
-        if any(it._step.is_latest for it in self.values()):
-            return selected  # Its labels cannot be read, so `map` refuses it.
         loose = self._bounds().keys() - selected._bounds().keys()
         return selected._with({k: it for k, it in selected.items() if k not in loose} or selected)
 
@@ -202,7 +200,7 @@ class Dataset(Strict, Mapping[str, Plan]):
 
     def _bounds(self) -> dict[str, Any]:
         """Each coordinate that has bounds, by their name."""
-        coords = (it.variable for plan in self.values() for it in plan._outline.coords.values())
+        coords = (it.variable for plan in self.values() for it in plan._today().coords.values())
         return {
             it.attrs[k]: it for it in coords for k in ("bounds", "climatology") if k in it.attrs
         }

@@ -15,13 +15,13 @@ from typing import TYPE_CHECKING, Any, NoReturn
 
 import numpy as np
 
-from . import _html
+from . import _blocks, _html
 from ._frozen import frozen
 from ._graph import Step
 from ._session import Json, Session
 from ._strict import INSTEAD
 from .errors import Invalid
-from .plan import Plan
+from .plan import DATE_PARTS, Plan
 
 if TYPE_CHECKING:
     import xarray as xr
@@ -205,6 +205,18 @@ class Latest(Plan):
     def _date_part(self, group: Any) -> None:
         if any(hasattr(group[dim], "dt") for dim in getattr(group, "indexes", ())):
             raise Invalid('on client.latest, name a part of the dates, such as "time.month"')
+
+    def _group_key(self, group: Any) -> _blocks.Key:
+        """A part of the dates has today's groups, and a run that finds others is refused."""
+        time, _, part = group.rpartition(".") if isinstance(group, str) else ("", "", "")
+        if not time or part not in DATE_PARTS:
+            return super()._group_key(group)
+        zeros = self.coordinate(f"{time}.month") * 0
+        groups = zeros.groupby(group).max()
+        today = groups._today()[part]
+        numbers = today.copy(data=np.arange(today.size, dtype=float))
+        places = zeros.groupby(group) + (groups + numbers)
+        return _blocks.Key(places, {"dim": part, "labels": numbers.values.tolist()}, today.values)
 
     def _with_one_cell(self, dims: list[str]) -> Plan:
         return self._then("expect", sizes=dict.fromkeys(dims, 1))

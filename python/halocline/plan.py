@@ -153,7 +153,7 @@ class Plan(Indexing, Moving, Lines, Naming, Elementwise, Scans, Windows, Integra
             ):
                 return GroupBy(self.assign_coords({name: group}), name)
         groups = group if isinstance(group, list) else [group]
-        return _blocks.grouped(self, [_blocks.by_labels(self, it) for it in groups])
+        return _blocks.grouped(self, [self._group_key(it) for it in groups])
 
     def groupby_bins(
         self,
@@ -466,6 +466,13 @@ class Plan(Indexing, Moving, Lines, Naming, Elementwise, Scans, Windows, Integra
             return key
         axes = zip(self._source["dims"], self._schema["source_box"], strict=True)
         return {dim: range(*ends) if dim in self.dims else ends[0] for dim, ends in axes}
+
+    def _group_key(self, group: Any) -> _blocks.Key:
+        return _blocks.by_labels(self, group)
+
+    def _today(self) -> xr.DataArray:
+        """The outline on the versions that it would read now."""
+        return self._outline
 
     def _date_part(self, group: Any) -> str | None:
         """The text, such as "time.month", that gives the same labels as a DataArray."""

@@ -89,6 +89,9 @@ def monthly(x: Any) -> Any:
         lambda x: x.tail(time=1).groupby("time.month") - monthly(x.sel(time="2019")),
         lambda x: x.groupby("time.year").cumsum(),
         lambda x: x.groupby("time.year").sum(..., skipna=False),
+        lambda x: x.groupby(["time.month", "time.day"]).mean(),
+        lambda x: x.groupby(["time.season", "lat"]).max(),
+        lambda x: halocline.Dataset({"sea": x}).map(lambda it: it.mean("lon"))["sea"],
         lambda x: x.resample(time="YS").std(),
         lambda x: x.tail(time=3).integrate("time", "D"),
         lambda x: x.tail(time=3).cumulative_integrate("time", "D"),
@@ -102,6 +105,14 @@ def monthly(x: Any) -> Any:
 def test_a_saved_plan_follows_an_append(cron: Cron, name: str, recipe: Recipe) -> None:
     recipe(cron.client.latest(name)).save(cron.path)
     cron.check(recipe(cron.client.put(name, NIGHT, append_dim="time")))
+
+
+def test_a_plan_by_several_parts_of_dates_is_refused_once_it_has_other_groups(
+    cron: Cron, name: str
+) -> None:
+    cron.client.latest(name).groupby(["time.year", "time.month"]).mean().save(cron.path)
+    cron.client.put(name, NIGHT, append_dim="time")
+    assert "year" in cron.refusal()
 
 
 def test_the_manuals_recipe(cron: Cron, name: str) -> None:
