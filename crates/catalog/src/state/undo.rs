@@ -56,8 +56,15 @@ impl State {
         }
 
         let (variables, mut returning) = (self.variables_of(name, number), BTreeMap::new());
-        // A removal takes only the record, so undoing one brings back nothing else.
-        if asked.is_some() || self.current(name).is_some() {
+        if asked.is_none() && self.current(name).is_none() {
+            // A removal takes only the record, but a ttl takes the variables too.
+            for array in variables.iter().map(|it| array_name(name, it)) {
+                if let (None, Some(last)) = (self.current(&array), self.last_readable(&array)) {
+                    self.check_return(&array, last, terms)?;
+                    returning.insert(array, last);
+                }
+            }
+        } else {
             let (members, later) = (self.members(name, number), self.overwritten(name, number));
             for variable in &variables {
                 let array = array_name(name, variable);

@@ -72,6 +72,12 @@ impl State {
         Ok((found.record, found.variables.into_iter().flatten().collect()))
     }
 
+    fn give_an_hour(&mut self) {
+        for name in ["sea", "sea.u", "sea.v"] {
+            self.ask("ann", Act::SetTtl { name: name.into(), ttl: Ttl::Ms(HOUR_MS) }).unwrap();
+        }
+    }
+
     fn with_sea() -> Self {
         let mut state = Self::with_users();
         let first = state.draft_whole(0);
@@ -286,4 +292,20 @@ fn a_draft_goes_with_the_version_whose_cells_it_shares() {
     state.ask("ann", Act::Prune(all)).unwrap();
     assert_eq!(state.versions.len(), 2, "only the record and the new variable are kept");
     assert_eq!(kind(state.issue(append)), Some(ErrorKind::Gone));
+}
+
+#[test]
+fn a_restore_after_an_expiry_brings_back_the_variables() {
+    let mut state = State::with_sea();
+    state.give_an_hour();
+    state.pass_hours(2);
+    state.bring_back("sea", None).unwrap();
+    assert_eq!([None, Some(2)].map(|it| state.sea(it)), [Ok((2, vec![2, 2])), Ok((2, vec![2, 2]))]);
+    state.rm("rm", "sea", false).unwrap();
+    state.bring_back("sea", None).unwrap();
+    state.pass_hours(25);
+    let mistake = state.draft_whole(1);
+    state.issue(mistake).unwrap();
+    state.bring_back("sea", None).unwrap();
+    assert_eq!(state.origins(), [3, 2, 2].map(Some));
 }
