@@ -15,7 +15,7 @@ use super::{
     shard_table::{Shard, ShardTable},
 };
 use crate::{
-    Custody, FinishedShard, Input, JobState, Member, Outcome, ReplicaSetId, Stats, Submission,
+    Custody, FinishedShard, Input, JobState, Member, Outcome, ReplicaSetId, Stats, Submission, Ttl,
     Verdict, Version, model::charge_for,
 };
 
@@ -221,7 +221,12 @@ impl State {
             (_, Some(batch)) => {
                 self.keep_draft(batch, &version, entry, overlap.map_or(0, |it| it.1))
             }
-            _ => self.publish(&version, entry, expires_ms),
+            _ => {
+                self.publish(&version, entry, expires_ms);
+                if self.rules >= 4 && self.policy.default_ttl != Ttl::Never {
+                    self.spare_beside_archives(&job.submission.by(), &version.name);
+                }
+            }
         }
         self.end(id, JobState::Committed(Box::new(version)), wall_ms);
     }

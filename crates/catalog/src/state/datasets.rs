@@ -13,7 +13,7 @@ use halocline_core::{
 use serde::{Deserialize, Serialize};
 
 use super::{State, names::Entry};
-use crate::{DatasetVersions, Publication, Ttl, User, Version};
+use crate::{DatasetVersions, Publication, User, Version};
 
 /// The version of each variable at one moment, unless it had been removed.
 pub(super) type Numbers = BTreeMap<String, Option<u64>>;
@@ -41,6 +41,7 @@ impl State {
             return Ok(first.clone());
         }
         let unwritten = self.check_publication(user, publication)?;
+        let legacy = self.legacy(publication).filter(|_| ttl.is_none());
         self.note_replaced(name);
         drafts.iter().for_each(|draft| self.adopt_draft(draft, wall_ms));
         if onto.is_some() {
@@ -49,8 +50,9 @@ impl State {
         if let Some(ttl) = ttl {
             unwritten.iter().try_for_each(|array| self.set_ttl(user, array, ttl))?;
         }
-        self.spare_beside_archives(user, name, variables);
         let versions = self.note_published(name, variables);
+        self.spare_beside_archives(user, name);
+        legacy.into_iter().for_each(|it| self.bequeath(it));
         self.published.insert(batch, versions.clone());
         self.clear_batch(batch, wall_ms);
         Ok(versions)
@@ -91,6 +93,7 @@ impl State {
             self.check_owner(user, array)?;
             self.check_ttl(user, *ttl, self.is_under_policy(self.entry(array, None)?))?;
         }
+        self.check_drafts_last(user, publication, unwritten.iter())?;
         Ok(unwritten)
     }
 
@@ -107,19 +110,6 @@ impl State {
         let entry = Entry { restored: Some(version.clone().into()), ..old.clone() };
         self.amend(name, |name| name.discharge(old_number, entry.charge));
         self.publish(&version, entry, self.names[name].deadline());
-    }
-
-    /// Ends the policy's deadlines in a dataset that holds an archive, since the loss of one variable
-    /// would keep it from being opened. A longest ttl still holds.
-    pub(super) fn spare_beside_archives(&mut self, user: &User, name: &str, variables: &[String]) {
-        let arrays = Vec::from_iter(variables.iter().map(|it| array_name(name, it)));
-        let has_archive =
-            arrays.iter().any(|it| self.open(it, None).is_ok_and(Version::is_archive));
-        for array in arrays.iter().filter(|_| has_archive) {
-            if self.names.get(array).is_some_and(|it| it.expires_ms.is_some() && !it.is_ttl_asked) {
-                self.set_ttl(user, array, Ttl::Never).ok();
-            }
-        }
     }
 
     /// Notes the variables' current versions as those of the current record.

@@ -129,6 +129,24 @@ impl State {
         Ok(output)
     }
 
+    /// The name that a draft is to have, if it keeps that name's deadline.
+    pub(super) fn output_in_place(&self, name: &str) -> Option<&str> {
+        let draft = self.names[name].draft.as_deref()?;
+        matches!(draft.life, Life::Inherited).then_some(&*draft.output)
+    }
+
+    /// The same, if it neither does that nor has a deadline that its user asked for.
+    pub(super) fn output_without_ttl(&self, name: &str) -> Option<&str> {
+        let draft = self.names[name].draft.as_deref()?;
+        (!draft.is_ttl_asked && self.output_in_place(name).is_none()).then_some(&*draft.output)
+    }
+
+    /// The same, if the policy then gives it one.
+    pub(super) fn output_under_policy(&self, name: &str) -> Option<&str> {
+        self.output_without_ttl(name)
+            .filter(|_| self.entry(name, None).is_ok_and(|it| self.is_under_policy(it)))
+    }
+
     pub(super) fn check_still_at(&self, name: &str, number: Option<u64>) -> Result<()> {
         ensure!(
             self.current_number(name) == number,
@@ -224,6 +242,15 @@ impl State {
 
     pub(super) fn is_open_batch(&self, batch: Digest) -> bool {
         self.jobs_of(batch).next().is_some() || self.drafts_of(batch).next().is_some()
+    }
+
+    /// The names that running jobs of batches and drafts are to have.
+    pub(super) fn outputs_of_batches(&self) -> impl Iterator<Item = &str> {
+        let jobs = self.running.keys().map(|id| &self.jobs[id].submission);
+        let drafts = self.drafts(|_| true).filter_map(|(_, it)| it.draft.as_deref());
+        jobs.filter(|it| it.batch.is_some())
+            .map(|it| &*it.output)
+            .chain(drafts.map(|it| &*it.output))
     }
 
     fn jobs_of(&self, batch: Digest) -> impl Iterator<Item = JobId> {

@@ -11,6 +11,7 @@ use super::{
 use crate::{Input, Policy, Quota, Source, Submission, Ttl, User, period_text, timeouts};
 
 /// When a current version is to be removed.
+#[derive(Clone, Copy)]
 pub(super) struct Deadline {
     pub expires_ms: Option<u64>,
     /// Whether its user asked for that. Only such a deadline outlasts a change into an archive.
@@ -116,7 +117,7 @@ impl State {
         }
     }
 
-    fn longest_ttl(&self, user: &User, is_computed: bool) -> Ttl {
+    pub(super) fn longest_ttl(&self, user: &User, is_computed: bool) -> Ttl {
         if is_computed && !user.admin { self.policy.max_ttl } else { Ttl::Never }
     }
 
@@ -192,11 +193,13 @@ impl State {
         Ok(())
     }
 
-    /// Removes a name whose ttl has ended. If a job is writing the name, the removal is put off, so
-    /// that the job neither fails nor loses its output.
+    /// Removes a name whose ttl has ended. If a job is writing the name or its dataset, the removal is
+    /// put off, so that the job neither fails nor loses its output.
     pub(super) fn lapse(&mut self, name: &str) {
         let later_ms = self.clock_ms + timeouts::WRITER_REPRIEVE_MS;
-        if self.running.keys().any(|job| self.jobs[job].submission.output == name) {
+        if self.running.keys().any(|job| self.jobs[job].submission.output == name)
+            || self.is_in_written_dataset(name)
+        {
             self.amend(name, |name| name.expires_ms = Some(later_ms));
         } else if is_unnamed(name) {
             self.purge(name);

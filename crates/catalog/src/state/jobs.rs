@@ -172,6 +172,7 @@ impl State {
         self.check_overwrite(submission)?;
         self.check_ttl(&submission.by(), submission.ttl, self.is_computed(submission))?;
         self.check_spread(submission)?;
+        self.check_variable_lasts(submission)?;
         self.check_active(node)?;
         ensure!(
             self.running.len() < MOST_RUNNING,

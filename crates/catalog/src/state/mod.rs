@@ -17,6 +17,7 @@ mod census;
 pub(crate) mod change;
 mod command;
 mod commit;
+mod dataset_lives;
 mod datasets;
 mod drafts;
 mod drains;

@@ -89,8 +89,8 @@ impl State {
             }
         }
         let record = self.make_current(name, number, terms);
-        self.spare_beside_archives(terms.user, name, &variables);
         self.note_published(name, &variables);
+        self.spare_beside_archives(terms.user, name);
         Ok(record)
     }
 

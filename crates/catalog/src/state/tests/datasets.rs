@@ -309,3 +309,61 @@ fn a_restore_after_an_expiry_brings_back_the_variables() {
     state.bring_back("sea", None).unwrap();
     assert_eq!(state.origins(), [3, 2, 2].map(Some));
 }
+
+#[test]
+fn no_part_of_a_dataset_expires_during_an_append() {
+    let mut state = State::with_sea();
+    state.give_an_hour();
+    let append = state.draft_append(1, &["u"]);
+    state.pass_hours(2);
+    state.issue(append).unwrap();
+    assert_eq!(state.sea(None), Ok((2, vec![2, 1])));
+    state.pass_hours(2);
+    assert!(["sea", "sea.u", "sea.v"].iter().all(|it| state.current(it).is_none()));
+}
+
+fn computed(source: &Version, output: &str) -> Submission {
+    let description = r#"{"kind":"derive"}"#.into();
+    Submission { description, ..crate::tests::fixtures::derivation(output, source, output) }
+}
+
+#[test]
+fn a_store_in_place_keeps_the_ttl_of_the_whole_dataset() {
+    let mut state = State::with_sea();
+    state.give_an_hour();
+    let base = Box::new(state.open("sea.u", None).unwrap().clone());
+    let input = Input::Edit { base, placement: Default::default() };
+    let in_place = Submission { input, ..creation("", "sea.u") };
+    let jobs = [state.new_record(), in_place, creation("", "sea.v")];
+    let drafts = jobs.map(|it| state.draft(1, it)).into();
+    state.issue(publication(1, drafts)).unwrap();
+    assert_eq!(["sea", "sea.u", "sea.v"].map(|it| state.names[it].expires_ms), [Some(HOUR_MS); 3]);
+    let fresh = state.draft_whole(2);
+    state.issue(fresh).unwrap();
+    assert_eq!(["sea", "sea.u", "sea.v"].map(|it| state.names[it].expires_ms), [None; 3]);
+}
+
+#[test]
+fn the_policy_never_expires_one_variable_beside_an_archive() {
+    let mut state = State::with_users();
+    let source = state.create("source", &[[1, 2, 3]]);
+    let (hour, default_quota) = (Some(Ttl::Ms(HOUR_MS)), None);
+    let write = |state: &mut State, batch: u8, ttl| {
+        let upload =
+            Submission { description: r#"{"kind":"upload"}"#.into(), ..creation("", "sea.u") };
+        let jobs = [state.new_record(), upload, computed(&source, "sea.v")];
+        let drafts = jobs.map(|it| state.draft(batch, Submission { ttl, ..it })).into();
+        state.issue(publication(batch, drafts))
+    };
+    state.ask("admin", Act::SetPolicy { default_ttl: hour, max_ttl: None, default_quota }).unwrap();
+    write(&mut state, 0, None).unwrap();
+    let alone = state.start(computed(&source, "sea.v")).unwrap();
+    committed(state.commit_on(&alone, &[[1, 2, 3]]));
+    assert_eq!(state.names["sea.v"].expires_ms, None);
+
+    state.ask("admin", Act::SetPolicy { default_ttl: None, max_ttl: hour, default_quota }).unwrap();
+    let again = Submission { request_id: "again".into(), ..computed(&source, "sea.v") };
+    assert_eq!(kind(state.start(again)), Some(ErrorKind::Denied));
+    assert_eq!(kind(write(&mut state, 1, None)), Some(ErrorKind::Denied));
+    write(&mut state, 2, hour).unwrap();
+}
