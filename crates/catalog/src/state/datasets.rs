@@ -43,7 +43,8 @@ impl State {
         let unwritten = self.check_publication(user, publication)?;
         let legacy = self.legacy(publication).filter(|_| ttl.is_none());
         self.note_replaced(name);
-        drafts.iter().for_each(|draft| self.adopt_draft(draft, wall_ms));
+        let owner = self.owner(name).unwrap_or(&user.name).to_owned();
+        drafts.iter().for_each(|draft| self.adopt_draft(draft, &owner, wall_ms));
         if onto.is_some() {
             self.renew_record(user, name, wall_ms);
         }

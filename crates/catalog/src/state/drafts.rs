@@ -156,8 +156,9 @@ impl State {
         Ok(())
     }
 
-    /// Makes a [checked](Self::check_draft) draft the current version of its true name.
-    pub(super) fn adopt_draft(&mut self, name: &str, wall_ms: u64) {
+    /// Makes a [checked](Self::check_draft) draft the current version of its true name. If that is new,
+    /// it goes to the dataset's `owner`.
+    pub(super) fn adopt_draft(&mut self, name: &str, owner: &str, wall_ms: u64) {
         let Draft { output, over, shared, life, is_ttl_asked: is_asked, .. } =
             *self.names[name].draft.clone().expect("it was checked");
         let (draft_number, entry) = self.current(name).expect("it was checked");
@@ -186,7 +187,11 @@ impl State {
             }
             Life::Endless => None.into(),
         };
+        let is_new = self.owner(&output).is_none();
         self.publish(&version, entry, deadline);
+        if is_new {
+            self.amend(&output, |name| name.owner = owner.into());
+        }
     }
 
     /// Stops a batch's jobs, and drops its drafts.

@@ -367,3 +367,15 @@ fn the_policy_never_expires_one_variable_beside_an_archive() {
     assert_eq!(kind(write(&mut state, 1, None)), Some(ErrorKind::Denied));
     write(&mut state, 2, hour).unwrap();
 }
+
+#[test]
+fn a_variable_that_an_administrator_adds_is_the_owners() {
+    let mut state = State::with_sea();
+    state.rm("purge", "sea.v", true).unwrap();
+    let jobs = [state.new_record(), creation("", "sea.u"), creation("", "sea.v")];
+    let drafts = jobs.map(|it| state.draft(1, by("admin", it))).into();
+    state.ask("admin", Act::Publish(publication(1, drafts))).unwrap();
+    assert_eq!((state.owner("sea.v"), state.account("admin").bytes), (Some("ann"), 0));
+    let append = state.draft_append(2, &BOTH);
+    state.issue(append).unwrap();
+}
