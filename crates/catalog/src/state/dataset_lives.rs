@@ -45,8 +45,8 @@ impl State {
         let spared =
             self.datasets_with(name).filter(|all| all.iter().any(|it| self.is_archive(it)));
         for array in Vec::from_iter(spared.flatten()) {
-            if self.names.get(&array).is_some_and(|it| it.expires_ms.is_some() && !it.is_ttl_asked)
-            {
+            let is_computed = self.current(&array).is_some_and(|(_, it)| it.is_computed);
+            if is_computed && !self.names[&array].is_ttl_asked {
                 // A longest ttl still holds.
                 self.set_ttl(user, &array, Ttl::Never).ok();
             }
