@@ -327,4 +327,22 @@ def test_an_append_converts_bounds_from_another_origin(
     assert str(client.dataset(name).compute().edges.values[-1, 0]).startswith("2026-01-04T00")
     if dtype == "i4":
         refusal = site.run("import", night(5, "00:30"), name, *how, check=False)
-        assert "int32 cannot hold them" in refusal.stderr
+        assert "int32, which cannot hold" in refusal.stderr
+
+
+def test_an_append_converts_bounds_of_another_type(
+    site: Cluster, client: Client, folder: Path
+) -> None:
+    def day(nth: int) -> xr.Dataset:
+        ends = np.datetime64("2020-01-01", "ns") + np.array([nth, nth + 1], "m8[D]")
+        time = xr.Variable(
+            "time", ends[:1], {"bounds": "edges"}, {"units": "days since 2020-01-01"}
+        )
+        return xr.Dataset(
+            {"v": ("time", [1.0]), "edges": (("time", "side"), [ends])}, {"time": time}
+        )
+
+    client.put(name := fresh(), day(0))
+    day(1).to_netcdf(path := folder / fresh(), encoding={"edges": {"dtype": "i4"}})
+    site.run("import", path, name, "--dataset", "--append-dim=time")
+    assert cells(client, name)["edges"] == [[0, 1], [1, 2]]

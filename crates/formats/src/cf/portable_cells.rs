@@ -75,12 +75,13 @@ impl Recount {
         Some(recount)
     }
 
-    /// That of bounds which are dates in other units than stored ones. Their `attrs` get those units.
-    pub fn onto(to: &Scale, dtype: DType, attrs: &mut Attrs) -> Option<Self> {
+    /// That of bounds which are dates in other units or another type than stored ones. Their `attrs`
+    /// get those units.
+    pub fn onto((to, due): (&Scale, DType), dtype: DType, attrs: &mut Attrs) -> Option<Self> {
         let from = Scale::of(attrs);
         [&from, to].iter().all(|it| it.sense() == Sense::Date).then_some(())?;
         from.step().and(to.step())?;
-        from.check_same_times(to).err()?;
+        (dtype != due || from.check_same_times(to).is_err()).then_some(())?;
         to.count(&origin(attrs)).ok()?;
         to.mark(attrs);
         Some(Self { from: (from, dtype), to: to.clone() })
@@ -96,7 +97,7 @@ impl Recount {
         ensure!(
             cells(&wide).zip(cells(&back)).all(is_kept),
             Invalid,
-            "its bounds count from another origin, and {dtype} cannot hold them in the array's units"
+            "the stored bounds are {dtype}, which cannot hold these exactly in their units"
         );
         Ok(narrow)
     }

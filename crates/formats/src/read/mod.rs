@@ -192,7 +192,8 @@ impl Description {
     /// Converts bounds of dates to the units and type of stored ones, as their coordinate will be.
     pub fn recount_bounds(&mut self, scale: &Scale, dtype: DType) {
         if self.is_bounds
-            && let Some(recount) = Recount::onto(scale, self.schema.dtype, &mut self.labels.attrs)
+            && let Some(recount) =
+                Recount::onto((scale, dtype), self.schema.dtype, &mut self.labels.attrs)
         {
             halocline_core::drop_ranges(&mut self.labels.attrs);
             self.address.recount = Some((recount, dtype));
