@@ -346,3 +346,16 @@ def test_an_append_converts_bounds_of_another_type(
     day(1).to_netcdf(path := folder / fresh(), encoding={"edges": {"dtype": "i4"}})
     site.run("import", path, name, "--dataset", "--append-dim=time")
     assert cells(client, name)["edges"] == [[0, 1], [1, 2]]
+
+
+def sightings(*dates: str) -> xr.Dataset:
+    return rows(*range(len(dates)), names="v").assign(seen=("obs", np.array(dates, "M8[ns]")))
+
+
+def test_whole_dates_take_a_missing_one_once_they_are_floats(client: Client) -> None:
+    seen = client.put(name := fresh(), sightings("2020-01-01"))["seen"]
+    with pytest.raises(Invalid, match="no missing time.*astype"):
+        client.put(name, sightings("NaT"), append_dim="obs")
+    seen.astype("float64").submit(f"{name}.seen", overwrite=True).result()
+    found = client.put(name, sightings("NaT"), append_dim="obs").compute()
+    xr.testing.assert_equal(found.seen, sightings("2020-01-01", "NaT").seen)

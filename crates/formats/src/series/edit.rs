@@ -334,7 +334,16 @@ impl<'a> Labelled<'a> {
         let (dims, due) = (gets.dims.join(", "), has.dims.join(", "));
         ensure!(gets.dims == has.dims, Invalid, "the new dimensions are ({dims}), not ({due})");
         let (dtype, due) = (gets.dtype, has.dtype);
-        ensure!(dtype == due, Invalid, "the new cells are {dtype}, not {due}; convert them first");
+        let may_lack_times = dtype.is_float()
+            && !due.is_float()
+            && cf::Scale::of(&self.labels.attrs).step().is_some();
+        let more = ". Integers have no missing time, so if one is missing, store the array itself again with astype(\"float64\")";
+        let more = if may_lack_times { more } else { "" };
+        ensure!(
+            dtype == due,
+            Invalid,
+            "the new cells are {dtype}, not {due}; convert them first{more}"
+        );
         new.labels.encode(gets).map(drop)
     }
 
