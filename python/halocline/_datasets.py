@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 
 from ._append import key_labels
 from ._files import SURVEY_SECONDS, urls
-from ._records import is_mapping, write_dataset
+from ._records import VARIABLES, is_mapping, write_dataset
 from ._session import Json, route
 from .dataset import Dataset
 from .errors import Invalid, NotFound
@@ -74,8 +74,9 @@ def import_dataset(
     dim = options.get("append_dim")
     request = {k: bool(options.get(k)) for k in ("allow_unwritten", "unverified")}
     request["no_valid_range"] = not options.get("valid_range", True)
-    request["append"] = bool(dim)
-    asked = {"sources": urls(sources), "variables": variables}
+    asked: Json = {"sources": urls(sources), "variables": variables}
+    if dim and VARIABLES in (record := client._open(name, None)).dims:
+        asked["stored"] = record.coords[VARIABLES].values.tolist()
     concat_dim = {"concat_dim": options.get("concat_dim") or dim}
     found = client._session.call(
         "POST", route("contents"), request | asked | concat_dim, SURVEY_SECONDS

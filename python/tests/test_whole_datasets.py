@@ -359,3 +359,15 @@ def test_whole_dates_take_a_missing_one_once_they_are_floats(client: Client) -> 
     seen.astype("float64").submit(f"{name}.seen", overwrite=True).result()
     found = client.put(name, sightings("NaT"), append_dim="obs").compute()
     xr.testing.assert_equal(found.seen, sightings("2020-01-01", "NaT").seen)
+
+
+def test_an_import_appends_to_an_uploaded_variable_of_dates(
+    site: Cluster, client: Client, folder: Path
+) -> None:
+    client.put(name := fresh(), sightings("2020-01-01"))
+    for day in "23":
+        units = {"seen": {"units": "days since 2020-01-01"}}
+        sightings(f"2020-01-0{day}").to_netcdf(folder / f"{name}{day}", encoding=units)
+    site.run("import", folder / f"{name}2", name, "--dataset", "--append-dim=obs")
+    client.import_dataset(name, (folder / f"{name}3").as_uri(), append_dim="obs")
+    assert cells(client, name)["seen"] == [0, 1, 2]

@@ -62,12 +62,12 @@ pub fn wanted(request: &ContentsRequest) -> Wanted {
         allow_unwritten,
         unverified,
         no_valid_range,
-        append,
+        stored,
         ..
     } = request.clone();
     Wanted {
         variables,
-        is_append: append,
+        stored,
         question: Question {
             dim,
             no_valid_range,

@@ -73,8 +73,8 @@ pub struct Wanted {
     pub variables: Vec<String>,
     /// How each will be read.
     pub question: Question,
-    /// Whether they are for an append, which converts bounds to the stored units.
-    pub is_append: bool,
+    /// For an append, the variables of the stored dataset.
+    pub stored: Option<Vec<String>>,
 }
 
 impl Wanted {
@@ -177,7 +177,7 @@ impl Contents {
         wanted: &Wanted,
     ) -> Result<(Vec<String>, BTreeSet<String>)> {
         let (ranges, all) = (wanted.ranges(), self.variables.iter());
-        let arrays = all.filter(|it| it.is_bounds && !wanted.is_append || it.file.is_some());
+        let arrays = all.filter(|it| it.is_bounds && wanted.stored.is_none() || it.file.is_some());
         let arrays = arrays.map(|it| (it.name.clone(), it.file.is_some(), None));
         let is_kept = |name: &&String| {
             self.variables.iter().any(|it| it.file.is_some() && it.coords.contains(name))
@@ -267,7 +267,8 @@ impl Contents {
             let is_bounds = described.owner(array.name()).is_some();
             contents.variables.push(Listed { name, dims, coords, is_bounds, file: None });
         }
-        // Dates that other arrays have as their coordinate need no array of their own.
+        // Dates that other arrays have as their coordinate need no array of their own, unless they have one.
+        clocks.retain(|it| !asked.stored.iter().flatten().any(|own| own == it));
         contents.variables.retain(|it| it.is_bounds || !clocks.contains(&it.name));
         Ok(contents)
     }

@@ -205,6 +205,11 @@ impl Import<'_> {
 
 async fn contents(given: &Arguments, client: &Client) -> Result<Contents> {
     let Placing { append_dim, .. } = given.placing.clone().into();
+    let mut stored = None;
+    if append_dim.is_some() {
+        let labels = client.labels(&client.array(&given.name, None).await?).await?;
+        stored = halocline_core::dataset::variables(&labels).map(Vec::from);
+    }
     let request = ContentsRequest {
         sources: given.urls()?,
         variables: given.variables.clone(),
@@ -212,7 +217,7 @@ async fn contents(given: &Arguments, client: &Client) -> Result<Contents> {
         allow_unwritten: given.allow_unwritten,
         unverified: given.unverified,
         no_valid_range: given.no_valid_range,
-        append: append_dim.is_some(),
+        stored,
     };
     if !request.sources.is_empty() {
         return Ok(client.contents(&request).await?);

@@ -81,9 +81,8 @@ pub struct ContentsRequest {
     /// As for an import.
     #[serde(default)]
     pub no_valid_range: bool,
-    /// Whether they are to be appended to a dataset.
-    #[serde(default)]
-    pub append: bool,
+    /// If they are to be appended to a dataset, its variables.
+    pub stored: Option<Vec<String>>,
 }
 
 /// Asks for the state of some files.
