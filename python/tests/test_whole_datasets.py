@@ -371,3 +371,19 @@ def test_an_import_appends_to_an_uploaded_variable_of_dates(
     site.run("import", folder / f"{name}2", name, "--dataset", "--append-dim=obs")
     client.import_dataset(name, (folder / f"{name}3").as_uri(), append_dim="obs")
     assert cells(client, name)["seen"] == [0, 1, 2]
+
+
+def test_a_variable_catches_up_only_with_the_steps_of_the_others(client: Client) -> None:
+    def days(*numbers: int, names: str = "uv") -> xr.Dataset:
+        dates = np.datetime64("2020-01-01", "ns") + np.array(numbers, "m8[D]")
+        return rows(*numbers, names=names).assign_coords(obs=dates)
+
+    client.put(name := fresh(), days(0))
+    client.put(f"{name}.u", days(1, 2).u, append_dim="obs")
+    with pytest.raises(Invalid, match='"obs" differs'):
+        client.put(name, days(2, names="v"), append_dim="obs")
+    with pytest.raises(Invalid, match="4 steps along obs, and u has 3"):
+        client.put(name, days(1, 2, 3, names="v"), append_dim="obs")
+    for day in (1, 2):
+        client.put(name, days(day, names="v"), append_dim="obs")
+    assert cells(client, name) == {"u": [0, 1, 2], "v": [0, 1, 2]}

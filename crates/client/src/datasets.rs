@@ -7,6 +7,7 @@ use halocline_core::{
     dataset::{self, VARIABLES, array_name},
     ensure, error,
 };
+use halocline_formats::same_values;
 
 use crate::{
     Call, Client, Placing, committed,
@@ -170,9 +171,7 @@ impl Client {
                 "the dataset {name} has no variable {other:?}; append only those that it has"
             ));
         }
-        let lengths = stored.variables.iter().filter_map(|(own, ArrayInfo { schema, .. })| {
-            Some((own, schema.shape[schema.dims.iter().position(|it| it == dim)?]))
-        });
+        let lengths = stored.variables.iter().filter_map(|(own, it)| Some((own, length(it, dim)?)));
         let (given, rest): (Vec<_>, Vec<_>) =
             lengths.partition(|it| write.variables.contains(it.0));
         // A variable that has been appended to by itself may wait for the others to catch up.
@@ -194,6 +193,55 @@ impl Client {
             ));
         }
         Ok(Basis::Stored(stored, removed))
+    }
+
+    /// Refuses drafts that pass a variable which is ahead of them, or that have other steps than it has.
+    async fn check_in_step(
+        &self,
+        write: &DatasetWrite,
+        stored: &[(String, ArrayInfo)],
+        drafts: &[(String, ArrayInfo)],
+    ) -> Result<()> {
+        let Some(dim) = &write.append_dim else { return Ok(()) };
+        let along = |(own, array): &(String, ArrayInfo)| Some((own.clone(), length(array, dim)?));
+        for (other, ahead) in stored.iter().filter(|it| !write.variables.contains(&it.0)) {
+            let Some(end) = length(ahead, dim) else { continue };
+            let due = self.labels(ahead).await?;
+            for ((own, steps), (_, draft)) in drafts.iter().filter_map(|it| along(it).zip(Some(it)))
+            {
+                ensure!(
+                    steps <= end,
+                    Invalid,
+                    "the append would give {own} {steps} steps along {dim}, and {other} has {end}; \
+                     first append only those that {own} lacks"
+                );
+                let start =
+                    stored.iter().filter_map(along).find(|it| it.0 == own).map_or(0, |it| it.1);
+                let new_steps = |coord: &Coord, length: u64| {
+                    let (whole, part) =
+                        (Region::of_shape(&[length]), Region::from_iter(Some(start..steps)));
+                    Coord { values: coord.values.select(&whole, &part), ..coord.clone() }
+                };
+                for coord in
+                    self.labels(draft).await?.coords.iter().filter(|it| it.dims == [&**dim])
+                {
+                    let theirs = due
+                        .coords
+                        .iter()
+                        .find(|it| (&it.name, &it.dims) == (&coord.name, &coord.dims));
+                    ensure!(
+                        theirs.is_none_or(|it| same_values(
+                            &new_steps(it, end),
+                            &new_steps(coord, steps)
+                        )),
+                        Invalid,
+                        "the append's {:?} differs from that of the steps which {other} already has",
+                        coord.name
+                    );
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Checks the names of a whole write, and gives that of its record's draft.
@@ -260,6 +308,7 @@ impl Client {
                         );
                     }
                 }
+                self.check_in_step(write, &variables, &written).await?;
                 let newest = |old: (String, ArrayInfo)| {
                     written.iter().find(|it| it.0 == old.0).cloned().unwrap_or(old)
                 };
@@ -283,6 +332,10 @@ impl Client {
         }
         Ok(Dataset { version: made.record, variables, labels })
     }
+}
+
+fn length(ArrayInfo { schema, .. }: &ArrayInfo, dim: &str) -> Option<u64> {
+    Some(schema.shape[schema.dims.iter().position(|it| it == dim)?])
 }
 
 /// What says which variables a write's dataset has.

@@ -34,7 +34,7 @@ pub use read::{Contents, Listed, Wanted};
 pub use series::room::INCOMPLETE;
 pub use series::{
     Appended, Header, LEFT_OUT, Labelled, LaterMeanings, Pass, Question, Reader, Series, Source,
-    Survey,
+    Survey, same_values,
 };
 pub use write::{
     Collection, Member, NetcdfExport, ZarrExport, ZarrFile, ZarrItem, ZarrStore, ZarrView, save_png,

@@ -24,6 +24,7 @@ use std::{
 };
 
 pub(crate) use agree::gather;
+pub use agree::same_values;
 pub use edit::{Appended, Labelled};
 use halocline_core::{Digest, Packing, Region, Schema};
 pub use header::{Header, Question, Survey};
