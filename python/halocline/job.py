@@ -45,6 +45,11 @@ class Job(ReadOnly):
         return str(self._record["output"])
 
     @property
+    def is_draft(self) -> bool:
+        """Whether it has committed only a draft, which no write of its dataset has published."""
+        return bool(self._session.call("GET", route("jobs", self.id)).get("draft"))
+
+    @property
     def state(self) -> State:
         """How it stands now. A job leaves "running" once, and never changes again."""
         with self._restarting:

@@ -387,3 +387,18 @@ def test_a_variable_catches_up_only_with_the_steps_of_the_others(client: Client)
     for day in (1, 2):
         client.put(name, days(day, names="v"), append_dim="obs")
     assert cells(client, name) == {"u": [0, 1, 2], "v": [0, 1, 2]}
+
+
+def test_the_job_of_a_draft_that_was_dropped_says_so(site: Cluster, client: Client) -> None:
+    def jobs() -> list[Job]:
+        return sorted(
+            (it for it in client.jobs() if it.output == f"{name}.u"), key=lambda it: it.id
+        )
+
+    sea = client.put(name := fresh(), rows(1))
+    with pytest.raises(JobFailed):
+        sea.assign(u=sea["u"] + 1, v=(sea["v"] * 1000).astype("int8")).store(name, overwrite=True)
+    assert [it.is_draft for it in jobs()] == [False, True]
+    shown = site.run("job", jobs()[-1].id).stdout.split()
+    assert "draft" in shown
+    assert {"committed", "version"}.isdisjoint(shown)

@@ -25,7 +25,7 @@ export function jobTable(jobs) {
   if (jobs.length === 0) return note("No jobs.");
   const rows = jobs.map((job) => [
     link("job", { id: job.id }, job.id),
-    badge(job.state),
+    badge(job.draft ? "draft" : job.state),
     clipped(job.user),
     output(job),
     span("faint", clipped(summary(job.request))),

@@ -87,6 +87,7 @@ interface ArrayPage {
 interface Job {
   id: number;
   state: JobState;
+  draft?: boolean;
   user: string;
   output: string;
   request: Origin;

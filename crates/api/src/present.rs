@@ -151,6 +151,7 @@ pub fn job(job: catalog::Job, progress: halocline_engine::Progress) -> Result<Jo
         stats: Stats { seconds: job.stats.seconds, counts: job.stats.counts },
         protection: job.stats.protection,
         result: None,
+        draft: false,
         error: None,
         unfinished: Vec::new(),
     };
@@ -160,6 +161,7 @@ pub fn job(job: catalog::Job, progress: halocline_engine::Progress) -> Result<Jo
         catalog::JobState::Committed(version) => {
             shown.state = JobState::Committed;
             shown.result = Some(array(&version)?);
+            shown.draft = job.submission.batch.is_some() && version.name != shown.output;
         }
         catalog::JobState::Failed { error, unfinished } => {
             shown.state = JobState::Failed;

@@ -178,6 +178,7 @@ impl Coordinator {
             state = job.state.name(),
             user = job.submission.user,
             output = job.submission.output,
+            draft = job.submission.batch.map(|_| true),
             seconds = millis as f64 / 1e3,
             error,
             "job ended"

@@ -165,6 +165,7 @@ impl Import<'_> {
         let cause = match written.unwrap_or_else(|interrupted| Err(interrupted.into())) {
             Ok(Dataset { version, variables, .. }) => {
                 for job in &mut jobs {
+                    job.draft = false;
                     job.result =
                         variables.iter().map(|it| &it.1).find(|it| it.name == job.output).cloned();
                 }

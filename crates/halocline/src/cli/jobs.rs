@@ -194,7 +194,7 @@ fn seconds(job: &Job) -> Option<f64> {
 }
 
 fn state(job: &Job) -> String {
-    format!("{:?}", job.state).to_lowercase()
+    if job.draft { "draft".into() } else { format!("{:?}", job.state).to_lowercase() }
 }
 
 fn unfinished(job: &Job) -> String {
@@ -226,7 +226,10 @@ fn details(job: &Job) -> String {
         ("waiting", (place > 0).then(|| format!("number {place} in the queue"))),
         ("coordinator", job.coordinator.clone()),
         ("took", seconds(job).map(|seconds| format!("{seconds:.3} s"))),
-        ("version", job.result.as_ref().map(|array| array.version.to_string())),
+        (
+            "version",
+            job.result.as_ref().filter(|_| !job.draft).map(|array| array.version.to_string()),
+        ),
         ("protection", job.protection.clone()),
         ("error", job.error.as_ref().map(|failure| failure.message.clone())),
     ];

@@ -133,6 +133,9 @@ pub struct Job {
     pub protection: Option<String>,
     /// The version that it committed.
     pub result: Option<ArrayInfo>,
+    /// Whether that is only a draft, which no write of its dataset has published.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub draft: bool,
     /// Why it failed.
     pub error: Option<Failure>,
     /// A failed job's unfinished chunks: boxes of chunk indices, from the output's first chunk.
