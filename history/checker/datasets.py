@@ -27,7 +27,7 @@ def _replies(calls: list[Call], counts: Counter[str]) -> Iterator[Violation]:
     """Each change has one outcome, and a batch's end agrees with that of its publication."""
     outcomes: dict[str, set[int | None]] = defaultdict(set)
     for call in calls:
-        key = call.args.get("batch") or call.args.get("request_id")
+        key = call.args.get("batch") or call.args.get("request_id", "")
         counts["replies: none"] += call.unknown
         if call.op in ("publish", "restore", "end_batch"):
             outcomes[key] |= set() if call.unknown else {_number(call)}
@@ -89,7 +89,8 @@ class _Dataset:
         for call in sorted(self._own, key=lambda it: it.start):
             asked.setdefault(call.args.get("request_id", ""), call.start)
         # A write may take effect at any time after its first try.
-        events, sent_at = [], {}
+        events = []
+        sent_at: dict[int, float] = {}
         for call in self._own:
             is_open = call.op == "dataset"
             if (number := _number(call)) and not (is_open and "version" in call.args):

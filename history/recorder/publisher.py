@@ -65,7 +65,7 @@ class Publisher:
         batch, rows = next(self._ids), self._rng.randint(1, 12)
         publication: Json = {"name": self._name, "batch": batch, "variables": VARIABLES}
         how: Json = {"overwrite": True, "chunks": [4, 16]}
-        uploads = []
+        uploads: list[tuple[Json, NDArray[Any]]] = []
         if is_append:
             publication["onto"], how = self.open().get("record"), {"append_dim": "obs"}
         else:

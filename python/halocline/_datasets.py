@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import warnings
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from typing import TYPE_CHECKING
 
 from ._append import key_labels
@@ -35,6 +36,8 @@ def put_dataset(client: Client, name: str, dataset: xr.Dataset, options: Json) -
         )
     bounds = {dataset[k].attrs.get(it): dataset[k] for k in dataset.coords for it in DESCRIBERS[:2]}
     dataset = dataset.reset_coords([it for it in bounds if it in dataset.coords])
+    if dim in dataset.coords and dim not in dataset.dims:
+        dataset = _as_one_step(client, name, dataset, dim)
     names = [str(k) for k, it in dataset.items() if it.ndim and dim in (None, *it.dims)]
     _check(names, {k: list(map(str, dataset[k].dims)) for k in names}, options)
     if unheld := [
@@ -122,6 +125,16 @@ def import_dataset(
             stacklevel=3,
         )
     return stored
+
+
+def _as_one_step(client: Client, name: str, step: xr.Dataset, dim: str) -> xr.Dataset:
+    """Gives a scalar's dimension to the variables that have it in the stored dataset."""
+    along = {}
+    for own in step:
+        with suppress(NotFound):
+            if dim in (dims := client._open(f"{name}.{own}", None).dims):
+                along[own] = step[own].expand_dims(dim, dims.index(dim))
+    return step.drop_vars([*along, dim]).assign(along)
 
 
 def _is_stored(client: Client, name: str, fixed: xr.DataArray) -> bool:

@@ -144,7 +144,10 @@ class Dataset(Strict, Mapping[str, Plan]):
     def __getitem__(self, key: Any) -> Any:
         """A variable or a coordinate, or with a list of names, a Dataset of those variables."""
         if isinstance(key, list):
-            return self._with({name: self[name] for name in key})
+            # Coordinates and scalars come with the variables, so they may be named too.
+            given = {it["name"] for it in self._labels["coords"]}
+            named = {name: self[name] for name in key if name in self or name not in given}
+            return self._with({name: it for name, it in named.items() if name in self})
         if key in self._variables:
             return self._variables[key]
         for plan in self._variables.values():

@@ -23,7 +23,7 @@ def rows(*numbers: float, names: str = "uv") -> xr.Dataset:
     return xr.Dataset({name: ("obs", np.array(numbers, "f8")) for name in names})
 
 
-def cells(client: Client, name: str) -> dict[str, list[float]]:
+def cells(client: Client, name: str) -> dict[str, Any]:
     return {own: array.read().tolist() for own, array in client.dataset(name).items()}
 
 
@@ -354,7 +354,7 @@ def sightings(*dates: str) -> xr.Dataset:
 
 def test_whole_dates_take_a_missing_one_once_they_are_floats(client: Client) -> None:
     seen = client.put(name := fresh(), sightings("2020-01-01"))["seen"]
-    with pytest.raises(Invalid, match="no missing time.*astype"):
+    with pytest.raises(Invalid, match=r"no missing time.*astype"):
         client.put(name, sightings("NaT"), append_dim="obs")
     seen.astype("float64").submit(f"{name}.seen", overwrite=True).result()
     found = client.put(name, sightings("NaT"), append_dim="obs").compute()
@@ -402,3 +402,19 @@ def test_the_job_of_a_draft_that_was_dropped_says_so(site: Cluster, client: Clie
     shown = site.run("job", jobs()[-1].id).stdout.split()
     assert "draft" in shown
     assert {"committed", "version"}.isdisjoint(shown)
+
+
+def test_a_step_whose_time_is_a_scalar_is_appended(client: Client) -> None:
+    time = xr.date_range("2020-01-01", periods=3).values
+    data = {"u": (("x", "time"), [[1.0, 2, 3]]), "w": ("time", [4.0, 5, 6]), "mask": ("x", [1])}
+    edges = ("time", "side"), np.stack([time, time + np.timedelta64(1, "D")], 1)
+    sea = xr.Dataset(data | {"edges": edges}, {"time": ("time", time, {"bounds": "edges"})})
+    client.put(name := fresh(), sea.isel(time=[0, 1]))
+    xr.testing.assert_equal(client.put(name, sea.isel(time=2), append_dim="time").compute(), sea)
+
+
+def test_a_list_of_variables_may_name_coordinates_and_scalars(client: Client) -> None:
+    sea = client.put(fresh(), rows(1).assign(gain=2.5).assign_coords(obs=[7]))
+    assert set(sea[["u", "obs", "gain"]].compute().variables) == {"u", "obs", "gain"}
+    with pytest.raises(halocline.NotFound, match="no variable 'w'"):
+        sea[["u", "w"]]
