@@ -145,10 +145,10 @@ def test_what_differs_between_files_is_named(
     cluster.run("import", tmp_path / "0.nc", name := fresh(), "--dataset")
     append = [name, "--dataset", "--append-dim=time", "--assume-same"]
     assert "depth, ice, mean do not" in cluster.run("import", tmp_path / "1.nc", *append).stderr
-    assert "--variables" in cluster.run("import", tmp_path / "2.nc", *append, check=False).stderr
-    assert client[f"{name}.time_bnds"].shape == (2, 2)
+    cluster.run("import", tmp_path / "2.nc", *append)
+    np.testing.assert_array_equal(client.dataset(name).compute().time_bnds, DATA.time_bnds[:3])
     with pytest.warns(match="^depth do not"):
-        client.put(name, DATA.isel(time=[2]).assign(depth=DATA.depth + 1), append_dim="time")
+        client.put(name, DATA.isel(time=[3]).assign(depth=DATA.depth + 1), append_dim="time")
 
 
 def test_variables_of_times(client: halocline.Client) -> None:

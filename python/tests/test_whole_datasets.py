@@ -328,6 +328,8 @@ def test_an_append_converts_bounds_from_another_origin(
     if dtype == "i4":
         refusal = site.run("import", night(5, "00:30"), name, *how, check=False)
         assert "int32, which cannot hold" in refusal.stderr
+        assert "--variables" in refusal.stderr
+        assert client[f"{name}.edges"].shape == (4, 2)
 
 
 def test_an_append_converts_bounds_of_another_type(
