@@ -114,8 +114,11 @@ fn a_change_to_the_last_variable_refuses_all() {
     let whole = state.draft_whole(1);
     state.ask("admin", Act::HandOver { name: "sea.v".into(), to: "bob".into() }).unwrap();
     assert_eq!(kind(state.issue(whole.clone())), Some(ErrorKind::Denied));
-    state.ask("bob", Act::Remove { name: "sea.v".into(), purge: true }).unwrap();
-    assert_eq!(kind(state.issue(whole)), Some(ErrorKind::Conflict));
+    state.ask("admin", Act::HandOver { name: "sea.v".into(), to: "ann".into() }).unwrap();
+    for (purge, refusal) in [(false, ErrorKind::Conflict), (true, ErrorKind::Gone)] {
+        state.ask("ann", Act::Remove { name: "sea.v".into(), purge }).unwrap();
+        assert_eq!(kind(state.issue(whole.clone())), Some(refusal));
+    }
     assert_eq!(["sea", "sea.u"].map(|it| state.open(it, None).unwrap().number), [1, 1]);
 }
 
