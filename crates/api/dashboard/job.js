@@ -19,7 +19,12 @@ export function jobPage({ params, signal }) {
   const notice = keep(signal, async () => {
     /** @type {Job} */
     const job = await get(`jobs/${id}`, {}, signal);
-    refresh(title, `Job ${id}`, badge(job.draft ? "draft" : job.state), span("faint", summary(job.request)));
+    refresh(
+      title,
+      `Job ${id}`,
+      badge(job.draft ? "draft" : job.state),
+      span("faint", summary(job.request)),
+    );
     if (!details.hasChildNodes()) {
       const request = el("pre", {}, JSON.stringify(job.request, null, 1));
       const asked = el("details", {}, el("summary", {}, "The request"), request);
