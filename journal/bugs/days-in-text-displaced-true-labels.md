@@ -9,3 +9,5 @@
 **Tests.** `test_such_days_give_an_order_only_if_all_readings_agree`, `test_such_days_give_way_to_a_true_time`, `test_such_days_are_only_data_if_they_date_no_step`, `test_a_scalar_duration_does_not_hide_such_a_day`, and three more forms in `test_a_day_in_any_countrys_order_is_appended_once`.
 
 **Cost.** If such a day is a scalar coordinate and the only label, it is the key, so an append asks for another key if it never changes.
+
+**Later.** The tester of this fix showed that it sorted the year 00 before 99, and read the end of a span of hours as a zone. A change of century is now one more reading, and a zone is compared but not applied.

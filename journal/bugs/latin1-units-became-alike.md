@@ -14,3 +14,4 @@
 
 **Later.** The third new tester of clients showed that the mark was also accepted in a new part, where xarray puts it. Only the stored array may have it. See `test_units_with_a_mark_are_not_taken_for_known_ones`.
 A search that failed also used up the rest of a NetCDF-3 header. See `test_junk_after_other_units_does_not_hide_latin1`.
+Refusing every mark in a new part stopped `put` of `°C`, so only one that stands for a power is refused: `test_a_mark_may_stand_for_a_degree`.

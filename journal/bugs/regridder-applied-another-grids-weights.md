@@ -17,3 +17,4 @@
 **Cost.** A matrix that is no regridding is refused if both grids have a latitude and a longitude.
 
 **Later.** The third new tester of clients showed that the check of shifts refused a fine target just beyond a coast, and passed bilinear weights half a cell away. A fine target is now off only if the source cell under it is in use, and graded weights must centre within 0.35 of a cell. Asking the first of every target let shifts through on coarse ones, which skip source cells. See `test_a_bay_may_take_from_the_nearest_sea`.
+The tester of that change showed that it let a fine box two cells away through. Graded weights that all lean alike are refused again: `test_weights_of_a_fine_box_nearby_are_refused`.

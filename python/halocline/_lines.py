@@ -83,10 +83,11 @@ def polyval(coord: Plan | xr.DataArray, coeffs: Plan, degree_dim: str = "degree"
     labels = coord if isinstance(coord, Builder) else coeffs._plan(values(coord))
     if "fit_units" in coeffs.attrs:
         digits = {name[4:]: it for name, it in coeffs.attrs.items() if name in FITTED_DIGITS}
-        given = labels.assign_attrs({k: coord.attrs.get(k, it) for k, it in digits.items()})
-        labels, coeffs = labels.assign_attrs(digits), coeffs.drop_attrs()
-        # The cluster refuses a step whose operands write their dates in two ways.
-        _ = coeffs.isel({degree_dim: 0}, drop=True).clip(labels, given)._outline
+        own = digits | {it: coord.attrs[it] for it in ("units", "calendar") if it in coord.attrs}
+        labels, coeffs = labels.drop_attrs().assign_attrs(digits), coeffs.drop_attrs()
+        # The cluster refuses a choice between dates that are written in two ways.
+        other = coeffs.assign_attrs(own)._step
+        _ = coeffs.assign_attrs(digits)._then("where", cond=True, other=other)._outline
     x, powers = labels._then("positions"), coeffs[degree_dim].values.tolist()
     result = coeffs.sel({degree_dim: max(powers)}, drop=True)
     for power in reversed(range(max(powers))):

@@ -121,7 +121,9 @@ def _check_centred(old: Any, new: Any, rows: Any, columns: Any, weights: Any) ->
     is_off &= ((due >= 0) & (due < shape)).all(axis=1)
     # A finer target takes from every source cell that it covers, unless that is masked.
     is_finer = sizes[cells] < _diagonals(old)[columns[first]] / 2
-    is_off &= ~is_finer | np.isin(due[:, 0] * shape[1] + due[:, 1], columns)
+    # Graded weights beyond a coast lean ever more, and those of a shifted grid all alike.
+    is_alike = is_graded & (abs(shift - np.median(shift, axis=0)) < 0.1).all(axis=1)
+    is_off &= ~is_finer | is_alike | np.isin(due[:, 0] * shape[1] + due[:, 1], columns)
     ways, counts = np.unique(leans[is_off], axis=0, return_counts=True)
     if counts.max(initial=0) > max(len(cells) / 2, edges):
         raise Invalid(

@@ -431,6 +431,9 @@ def test_a_dataset_shows_its_variables_and_no_cells(
     page.get_by_role("link", name=name, exact=True).click()
     expect(card(page, "Variables").get_by_role("link")).to_have_text(["sst@2", "salt@1"])
     expect(page.locator("main")).not_to_contain_text("uint8")
+    client.delete(f"{name}.sst")
+    page.reload()
+    expect(card(page, "Variables")).to_contain_text("sst has been removed")
     page.get_by_role("link", name="salt@1").click()
     expect(card(page, "Map")).to_contain_text("degC")
 

@@ -373,9 +373,10 @@ def test_a_fit_along_digits_takes_any_spelling_of_them(client: halocline.Client)
     for units in "yyyymmdd", "day as %Y%m%d.%f":
         days = xr.DataArray([20200202], dims="time", attrs={"units": units})
         assert halocline.polyval(days, fit.polyfit_coefficients).values == pytest.approx([3])
-    months = xr.DataArray([202002], dims="time", attrs={"units": "YYYYMM"})
-    with pytest.raises(halocline.Invalid, match="YYYYMMDD"):
-        halocline.polyval(months, fit.polyfit_coefficients)
+    others = {"units": "YYYYMM"}, {"units": "days since 1-1-1"}, {"calendar": "proleptic_gregorian"}
+    for attrs in others:
+        with pytest.raises(halocline.Invalid, match="count dates differently"):
+            halocline.polyval(days.assign_attrs(attrs), fit.polyfit_coefficients)
 
 
 @pytest.mark.filterwarnings("ignore::xarray.SerializationWarning")
@@ -404,3 +405,13 @@ def test_a_bay_may_take_from_the_nearest_sea(client: halocline.Client) -> None:
 def test_pad_takes_keep_attrs(client: halocline.Client) -> None:
     array = client.put(fresh(), xr.DataArray([1.0], dims="x", attrs={"units": "K"}))
     assert [array.pad(x=1, keep_attrs=it).attrs for it in (True, False)] == [{"units": "K"}, {}]
+
+
+def test_weights_of_a_fine_box_nearby_are_refused(client: halocline.Client) -> None:
+    old, new = np.arange(24.0), np.arange(10.05, 11, 0.1)
+    matrix = np.kron(*[along_one_axis(old, new, "bilinear")] * 2)
+    rows, columns = matrix.nonzero()
+    weights = taking(columns).assign(row=("n_s", rows + 1), S=("n_s", matrix[rows, columns]))
+    target = xr.Dataset(coords={"lat": new, "lon": new + 2})
+    with pytest.raises(halocline.Invalid, match="most of the target's cells"):
+        halocline.Regridder(client.put(fresh(), square(24)), target, weights=weights)

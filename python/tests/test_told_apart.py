@@ -166,7 +166,9 @@ def logged(*dates: str) -> xr.Dataset:
         ["31-Jan-20", "01-Feb-20", "02-Feb-20", "01-FEB-20"],
         ["31.01.20", "01.02.20", "02.02.20", "01.02.20"],
         ["31 Jan 20", "01FEB20", "02FEB20:06:00:00", "1 Feb 20"],
-        ["1/2/20 6:00:00.25", "1/2/20 6:00:00.5", "1/2/20 8:00 +01:00", "1/2/20 07:00 +0000"],
+        ["1/2/20 6:00:00.25", "1/2/20 6:00:00.5", "1/2/20 8:00 +01:00", "1/2/20 08:00 +0100"],
+        ["30/12/99", "31/12/99 00:00-12:00", "31/12/99 12:00-00:00", "31/12/99 00:00-12:00"],
+        ["29-Dec-99", "31-Dec-99", "01-Jan-00", "01-Jan-00"],
     ],
 )
 def test_a_day_in_any_countrys_order_is_appended_once(
@@ -323,7 +325,11 @@ def test_a_job_in_place_keeps_the_arrays_key(site: Importer) -> None:
 
 @pytest.mark.parametrize(
     ("days", "listed"),
-    [(["31/01/2020", "01/02/2020"], [3, 0, 2, 1]), (["02/01/2020", "01/02/2020"], [0, 1, 2, 3])],
+    [
+        (["31/01/2020", "01/02/2020"], [3, 0, 2, 1]),
+        (["02/01/2020", "01/02/2020"], [0, 1, 2, 3]),
+        (["13/12/99", "14/01/00"], [0, 1, 2, 3]),
+    ],
 )
 def test_such_days_give_an_order_only_if_all_readings_agree(
     site: Importer, days: list[str], listed: list[int]
@@ -412,3 +418,25 @@ def test_an_export_over_a_protected_store_leaves_nothing(site: Importer, tmp_pat
     )
     assert b"Permission denied" in done.stderr
     assert list(tmp_path.iterdir()) == [store]
+
+
+@pytest.mark.parametrize("dims", [("site", "obs"), ("obs", "site")])
+def test_further_dates_stop_no_new_step(site: Importer, dims: tuple[str, str]) -> None:
+    def night(year: int) -> xr.Dataset:
+        checked = np.datetime64(str(year if dims[0] == "obs" else 2000))
+        dates = {"when": ("obs", [np.datetime64(str(year))]), "checked": ("site", [checked])}
+        return xr.Dataset({"sst": (dims, [[1.0]])} | dates)
+
+    first, second = saved(site, night(2020), night(2021))
+    name, flags = (
+        site.load(first, "--variable", "sst").name,
+        ["--variable", "sst", "--append-dim", "obs"],
+    )
+    site.cluster.run("import", second, name, *flags)
+    for again in saved(site, night(2020), night(2021)):
+        assert "it already has" in site.refusal(again, *flags, name=name)
+
+
+def test_a_mark_may_stand_for_a_degree(site: Importer) -> None:
+    name = site.load(*in_latin1(site, "NETCDF3_CLASSIC", "°C")).name
+    assert site.client.put(name, day(1, units="\ufffdC").sst, append_dim="time").version == 2

@@ -77,10 +77,12 @@ const PREFIXES: [(&str, &str, f64); 12] = [
 /// Longer texts are only compared as they are, which also bounds the depth of brackets.
 const LONGEST: usize = 256;
 
-/// Whether a number in the unit `a` means the same in `b`. Only `b` may lack letters that `a` has.
+/// Whether a number in the unit `a` means the same in `b`. A mark in `a` cannot stand for a
+/// power, since nothing says which.
 pub fn same_unit(a: &str, b: &str) -> bool {
     a.trim() == b.trim()
         || spells_out(a, b)
+        || spells_out(b, a) && !b.contains(['¹', '²', '³'])
         || parse(a).zip(parse(b)).is_some_and(|(a, b)| a.equals(&b))
 }
 

@@ -10,9 +10,10 @@ use regex::Regex;
 
 use super::written::month_named;
 
-/// Such a date: its three fields as they stand, and its nanoseconds after midnight.
+/// Such a date: its three fields as they stand, its nanoseconds after midnight, and the digits of
+/// its zone. Those are not applied, since the end of a span of hours looks the same.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct UnsureDate([i64; 3], i64);
+pub struct UnsureDate([i64; 3], i64, i64);
 
 impl UnsureDate {
     /// Reads `2/1/20`, `02.01.2020 06:00 +01:00`, `02JAN20`, `02-Jan-20 6:00:00.5 PM` and the like.
@@ -39,10 +40,10 @@ impl UnsureDate {
             half => hour % 12 + 12 * i64::from(half == "pm"),
         };
         let zone = field("zone").replace(':', "").parse().unwrap_or(0_i64);
-        let seconds = ((hour - zone / 100) * 60 + minute - zone % 100) * 60 + second;
+        let seconds = (hour * 60 + minute) * 60 + second;
         let part: i64 = format!("{:0<9}", field("part")).parse().ok()?;
         let middle = number("b").or_else(|| month_named(field("month")))?;
-        let date = Self([number("a")?, middle, number("c")?], seconds * 1_000_000_000 + part);
+        let date = Self([number("a")?, middle, number("c")?], seconds * 1_000_000_000 + part, zone);
         date.is_possible().contains(&true).then_some(date)
     }
 
@@ -57,9 +58,10 @@ impl UnsureDate {
         self.readings().map(|[_, m, d]| (1..=12).contains(&m) && (1..=31).contains(&d))
     }
 
-    /// Its rank among its like in each of those ways.
-    pub fn ranks(self) -> [(i64, i64); 3] {
-        self.readings().map(|[y, m, d]| ((y * 100 + m) * 10_000 + d, self.1))
+    /// Its rank among its like in each of those ways, if a year of two digits is `first_year` or later.
+    pub fn ranks(self, first_year: i64) -> [(i64, i64); 3] {
+        let year = |y: i64| if y < first_year { y + 100 } else { y };
+        self.readings().map(|[y, m, d]| ((year(y) * 100 + m) * 10_000 + d, self.1))
     }
 
     /// Those of a coordinate, if all its texts are such dates or blank.

@@ -1,7 +1,7 @@
 //! A variable's coordinates and attributes.
 
 use halocline_core::{
-    Coord, CoordValues, DType, ErrorKind, Labels, Region, Result, ensure, limits,
+    Attrs, Coord, CoordValues, DType, ErrorKind, Labels, Region, Result, ensure, limits,
 };
 use serde_json::Value;
 
@@ -13,7 +13,7 @@ use super::{
 use crate::{
     cf::{self, Ranges},
     grid,
-    series::room,
+    series::{LaterMeanings, room},
 };
 
 /// Reads as many coordinates as labels have room for, smallest first. It also gives, for each,
@@ -54,14 +54,20 @@ pub fn labels(
     left_out.iter().for_each(|coord| room::note_left_out(&mut attrs, coord.name()));
     let (mut coords, mut masked): (Vec<_>, Vec<_>) =
         kept.into_iter().map(|coord| read(dataset, coord, ranges)).collect::<Result<_>>()?;
-    coords.extend(unlisted_clocks(dataset, variable, &coords)?);
+    coords.extend(unlisted_clocks(dataset, variable, &coords, &mut attrs)?);
     masked.resize(coords.len(), 0);
     Ok((Labels { attrs, coords }, masked))
 }
 
 /// The dates of a variable's steps, if its `coords` give it none. Nothing lists WRF's `Times` or
 /// Argo's `JULD` as a coordinate. Beside other dates, such a variable is only data, and may change.
-fn unlisted_clocks(dataset: &Dataset, of: &Variable, coords: &[Coord]) -> Result<Vec<Coord>> {
+/// Of such dates along further dimensions, only the range is noted in `attrs`.
+fn unlisted_clocks(
+    dataset: &Dataset,
+    of: &Variable,
+    coords: &[Coord],
+    attrs: &mut Attrs,
+) -> Result<Vec<Coord>> {
     let dates_cells =
         |it: &Coord| cf::has_dates(it) && (!it.dims.is_empty() || cf::is_called_time(it));
     if coords.iter().any(dates_cells) {
@@ -70,18 +76,21 @@ fn unlisted_clocks(dataset: &Dataset, of: &Variable, coords: &[Coord]) -> Result
     let is_called_time = |dim: &str| dim.to_lowercase().contains("time");
     let mut sides = Vec::from_iter(of.dims.iter().zip(&of.shape));
     sides.sort_by_key(|(dim, _)| !is_called_time(dim));
-    // Any dimension that has no label may be the one that grows, unless another is called time.
-    let mut all = coords.to_vec();
-    for &(dim, &len) in &sides {
-        if all.len() == coords.len() || cf::index(coords, dim).is_none() {
-            all.extend(dates_along(dataset, of, &all, (dim, len), &cf::has_dates)?);
+    for (place, &(dim, &len)) in sides.iter().enumerate() {
+        let found = dates_along(dataset, of, coords, (dim, len), &cf::has_dates)?;
+        if found.is_empty() {
+            continue;
         }
-        if all.len() > coords.len() && is_called_time(dim) {
-            break;
+        // Any dimension that has no label may be the one that grows, unless this is called time.
+        let mut record = LaterMeanings::read(attrs);
+        for &(other, &len) in sides[place + 1..].iter().filter(|_| !is_called_time(dim)) {
+            if cf::index(coords, other).is_none() {
+                let dates = dates_along(dataset, of, coords, (other, len), &cf::has_dates)?;
+                record.note_dates(&dates, other);
+            }
         }
-    }
-    if all.len() > coords.len() {
-        return Ok(all.split_off(coords.len()));
+        record.write(attrs);
+        return Ok(found);
     }
     // Dates that give no order serve only to tell apart steps that have no other label.
     let is_labelled = |dim: &str| {

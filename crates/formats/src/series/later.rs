@@ -82,6 +82,11 @@ impl LaterMeanings {
         self.unkept.add(Unkept::of(array, new, dim), dim);
     }
 
+    /// Records the range of some dates along `dim` that are not kept as coordinates.
+    pub(crate) fn note_dates(&mut self, dates: &[Coord], dim: &str) {
+        self.unkept.add(Unkept::of_dates(&Vec::from_iter(dates), dim), dim);
+    }
+
     /// Records how a part's times were rounded, if the joined coordinate no longer shows that.
     pub(super) fn note_rounding(&mut self, part: &[Coord], joined: &[Coord]) {
         for coord in joined {

@@ -104,7 +104,7 @@ fn by_first_step(headers: &[Header], dim: &str, key: &Key) -> Vec<usize> {
     let names = || [dim].into_iter().chain(key.labels.iter().map(String::as_str));
     let listed = Vec::from_iter(0..headers.len());
     // Nothing, if a date cannot be read in that way.
-    let sorted = |way: usize| {
+    let sorted = |(way, first_year): (usize, i64)| {
         let first = |header: &Header, name: &str| {
             let [Some(own), Some(like)] =
                 [header, &headers[0]].map(|it| it.own.iter().find(|it| it.name == name))
@@ -112,7 +112,7 @@ fn by_first_step(headers: &[Header], dim: &str, key: &Key) -> Vec<usize> {
                 return Some(None);
             };
             if let Some(dates) = cf::UnsureDate::all(own) {
-                let (day, time) = dates[0].ranks()[way];
+                let (day, time) = dates[0].ranks(first_year)[way];
                 let is_possible = dates.iter().all(|it| it.is_possible()[way]);
                 return is_possible.then(|| Some(((day.into(), time as f64), String::new())));
             }
@@ -128,7 +128,8 @@ fn by_first_step(headers: &[Header], dim: &str, key: &Key) -> Vec<usize> {
         order.sort_by(|&a, &b| firsts[a].partial_cmp(&firsts[b]).expect("no position is missing"));
         Some(order)
     };
-    let mut orders = Vec::from_iter((0..3).filter_map(sorted));
+    let mut orders =
+        Vec::from_iter((0..3).flat_map(|way| [(way, 0), (way, 50)]).filter_map(sorted));
     orders.dedup();
     <[_; 1]>::try_from(orders).map_or(listed, |[only]| only)
 }

@@ -15,6 +15,9 @@ use crate::{
     series::{Labelled, agree},
 };
 
+/// Where years of two digits wrap. A wrong choice only refuses parts that lie on both sides of it.
+const CENTURY_STARTS: i64 = 50;
+
 /// Seconds since 1970, and nanoseconds.
 type Instant = (i64, i64);
 
@@ -38,8 +41,17 @@ impl Unkept {
                 && own.dims.iter().all(|it| it != dim)
                 && (own.dims == [own.name.as_str()] || own.dims.is_empty() && agree::is_place(own))
         });
-        let is_unlabelled = cf::index(has, dim).is_none() && cf::clocks(has, dim).is_empty();
-        let clocks = if is_unlabelled { cf::clocks(coords, dim) } else { Vec::new() };
+        let mut dates = BTreeMap::new();
+        if cf::index(has, dim).is_none() && cf::clocks(has, dim).is_empty() {
+            dates = new.later.unkept.dates.clone();
+            dates.retain(|name, _| name.split(['/', '?']).next() == Some(dim));
+            dates.extend(Self::of_dates(&cf::clocks(coords, dim), dim).dates);
+        }
+        Self { places: places.map(|own| (own.name.clone(), hash(own))).collect(), dates }
+    }
+
+    /// The range of each of a dimension's times.
+    pub fn of_dates(clocks: &[&Coord], dim: &str) -> Self {
         let name = |time: &Coord| match clocks.len() {
             1 => dim.to_owned(),
             _ => format!("{dim}/{}", time.name),
@@ -48,10 +60,7 @@ impl Unkept {
         let unsure = clocks.iter().flat_map(|time| {
             unsure_ends(time).map(|(way, ends)| (format!("{}?{way}", name(time)), ends))
         });
-        Self {
-            places: places.map(|own| (own.name.clone(), hash(own))).collect(),
-            dates: dates.chain(unsure).collect(),
-        }
+        Self { dates: dates.chain(unsure).collect(), ..Self::default() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -125,7 +134,7 @@ fn ends(time: &Coord) -> Option<[Instant; 2]> {
 /// The same for each way to read its dates, if there are several.
 fn unsure_ends(time: &Coord) -> impl Iterator<Item = (usize, [Instant; 2])> {
     let dates = UnsureDate::all(time).unwrap_or_default();
-    let ranks = Vec::from_iter(dates.into_iter().map(UnsureDate::ranks));
+    let ranks = Vec::from_iter(dates.into_iter().map(|it| it.ranks(CENTURY_STARTS)));
     (0..).map_while(move |way| {
         let ranks = ranks.iter().filter_map(|it| it.get(way).copied());
         Some((way, [ranks.clone().min()?, ranks.max()?]))
