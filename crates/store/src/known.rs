@@ -12,12 +12,17 @@ const FIRST_SHARD: ShardId = ShardId { stage: StageId { job: JobId(0), index: 0 
 pub(crate) struct Known {
     by_cache_key: BTreeSet<(Entry, ShardId)>,
     by_lineage: BTreeSet<(u64, ShardId, Entry)>,
+    /// The shards that may have several bricks in one place.
+    pub contested: BTreeSet<ShardId>,
 }
 
 impl Known {
     pub fn insert(&mut self, shard: ShardId, entry: Entry) {
         self.by_cache_key.insert((entry, shard));
         self.by_lineage.insert((entry.key.lineage_key, shard, entry));
+        if self.in_place(shard, entry.key).nth(1).is_some() {
+            self.contested.insert(shard);
+        }
     }
 
     /// Forgets a brick. Gives false if it was not known.
@@ -59,6 +64,12 @@ impl Known {
         let first = Entry { key: Key { cache_key, ..Key::default() }, ..Entry::default() };
         let found = self.by_cache_key.range((first, FIRST_SHARD)..).copied();
         found.take_while(move |(entry, _)| entry.key.cache_key == cache_key)
+    }
+
+    /// A shard's bricks that have a key's lineage key.
+    pub fn in_place(&self, shard: ShardId, key: Key) -> impl Iterator<Item = Entry> {
+        let found = self.by_lineage.range((key.lineage_key, shard, Entry::default())..);
+        found.take_while(move |it| (it.0, it.1) == (key.lineage_key, shard)).map(|it| it.2)
     }
 
     /// The bricks with this lineage key, oldest first.

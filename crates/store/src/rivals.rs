@@ -1,4 +1,5 @@
-//! Bricks that share one place in a shard, because a part was uploaded again with other cells.
+//! Bricks that share one place in a shard, because a part was uploaded again with other cells, or a
+//! job started again with other carries.
 
 use std::collections::BTreeSet;
 
@@ -22,13 +23,26 @@ impl Store {
         sizes.iter().sum::<u64>() - sizes.iter().min().unwrap_or(&0)
     }
 
-    /// Removes the rivals of the bricks in a manifest, which must have been committed.
+    /// The shards in which [`remove_rivals`](Self::remove_rivals) may find any. It does not block.
+    pub fn contested_shards(&self) -> BTreeSet<ShardId> {
+        self.bricks.lock().contested.clone()
+    }
+
+    /// Removes any other brick from the place of each sound one in a manifest, which must have been committed.
     pub fn remove_rivals(&self, shard: ShardId, manifest: Digest) -> Result<()> {
         let manifest = self.find_manifest(shard, manifest)?;
-        let kept = BTreeSet::from_iter(manifest.0.values());
-        let rivals = kept.iter().flat_map(|entry| self.rivals(shard, entry.key));
-        for rival in rivals.filter(|rival| !kept.contains(rival)) {
-            if let Ok(brick) = self.brick(shard, rival, &Account::new(Share::outside_jobs(0))) {
+        self.bricks.lock().contested.remove(&shard);
+        let rivals_of = |kept: Entry| {
+            let is_rival = |it: &Entry| it.key.brick == kept.key.brick && *it != kept;
+            let known = self.bricks.lock();
+            Vec::from_iter(known.in_place(shard, kept.key).filter(is_rival).map(|it| (kept, it)))
+        };
+        let sound = manifest.0.into_values().filter(|&kept| self.has(shard, kept));
+        for (kept, rival) in sound.flat_map(rivals_of) {
+            // Bricks with the same cells may share a rim.
+            if rival.hash != kept.hash
+                && let Ok(brick) = self.brick(shard, rival, &Account::new(Share::outside_jobs(0)))
+            {
                 self.remove_rim(shard, &brick);
             }
             self.bricks.lock().remove(shard, rival);

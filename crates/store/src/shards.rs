@@ -250,6 +250,7 @@ impl Store {
         let disk = disk.clone();
         workers.disk(number, share, move || disk.remove_dir(&folder(shard))).await?;
         self.forget_names(shard);
+        self.bricks.lock().contested.remove(&shard);
         Ok(true)
     }
 

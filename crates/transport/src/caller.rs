@@ -1,7 +1,7 @@
 //! The calling end: connections made on first use, and shared by every call to a peer.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet},
     io,
     sync::{
         Arc,
@@ -12,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use halocline_core::{Result, ensure, error};
-use halocline_platform::{Channel, InflowMeter, MESSAGE_BYTES};
+use halocline_platform::{Channel, Inflow, InflowMeter, MESSAGE_BYTES};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, oneshot},
@@ -29,6 +29,8 @@ use crate::{
 
 pub(crate) const HANDSHAKE: Duration = Duration::from_secs(20);
 pub(crate) const IDLE: Duration = Duration::from_secs(60);
+/// A peer that answers its pings has been heard within this time.
+const JUST_HEARD: Duration = Duration::from_secs(2);
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Route {
@@ -52,7 +54,7 @@ pub(crate) struct Pool {
     /// The addresses whose refusal has been logged.
     warned: Mutex<HashSet<String>>,
     pub intake: Intake,
-    pub inflows: InflowMeter,
+    inflows: InflowMeter,
 }
 
 impl Pool {
@@ -94,6 +96,22 @@ impl Pool {
             connection.link.last_heard()
         };
         [Lane::Urgent, Lane::Short, Lane::Long].into_iter().filter_map(heard).max()
+    }
+
+    /// A bulk connection that has stalled, although its peer is heard on another, counts as a reply
+    /// that crawls. A path that drops only large packets shows in no other way.
+    pub fn inflows(&self) -> BTreeMap<String, Inflow> {
+        let connections = self.connections.lock();
+        let stalled =
+            connections.iter().filter(|(to, it)| to.lane == Lane::Bulk && it.link.has_stalled());
+        let stalled = Vec::from_iter(stalled.map(|(to, _)| to.addr.clone()));
+        drop(connections);
+        let is_heard =
+            |addr: &String| self.last_heard(addr).is_some_and(|at| at.elapsed() < JUST_HEARD);
+        let mut inflows = self.inflows.inflows();
+        let jammed = stalled.into_iter().filter(is_heard);
+        inflows.extend(jammed.map(|addr| (addr, Inflow { rate: 0.0, strain: 1.0 })));
+        inflows
     }
 
     fn connection(self: &Arc<Self>, route: &Route) -> Arc<Connection> {

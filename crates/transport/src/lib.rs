@@ -91,7 +91,7 @@ impl Network for Transport {
     }
 
     fn inflows(&self) -> BTreeMap<String, Inflow> {
-        self.pool.inflows.inflows()
+        self.pool.inflows()
     }
 
     fn keep_queues_short(&self, time: Duration) {

@@ -28,6 +28,8 @@ const TICK: Duration = Duration::from_secs(1);
 /// How long a peer may be silent during a call. It is counted in ticks and not by the clock, so that
 /// a pause of this process does not make its peers look dead.
 const SILENT_TICKS: u32 = 15;
+/// A link that works is heard from more often than this.
+const STALLED_TICKS: u32 = 3;
 
 /// `Call` is what this end keeps for each call in progress.
 pub(crate) struct Link<Call> {
@@ -45,6 +47,8 @@ pub(crate) struct State<Call> {
     used: bool,
     /// Whether a frame has come since the last tick.
     heard: bool,
+    /// The ticks in a row in which none has.
+    silent: u32,
     /// When the last frame came.
     last_heard: Option<Instant>,
     /// Whether a frame has been sent since the last tick, in which case no ping is needed.
@@ -60,6 +64,7 @@ impl<Call> Link<Call> {
             closed: None,
             used: false,
             heard: false,
+            silent: 0,
             last_heard: None,
             spoke: false,
         };
@@ -80,6 +85,12 @@ impl<Call> Link<Call> {
 
     pub fn last_heard(&self) -> Option<Instant> {
         self.state.lock().last_heard
+    }
+
+    /// Whether calls are open, and nothing has come for some seconds.
+    pub fn has_stalled(&self) -> bool {
+        let state = self.state.lock();
+        state.silent >= STALLED_TICKS && !state.heard && !state.calls.is_empty()
     }
 
     /// Drops every call and message.
@@ -157,7 +168,6 @@ impl<Call> Link<Call> {
     }
 
     async fn watch(&self, idle: Duration) -> io::Error {
-        let mut silent = 0;
         loop {
             if timeout(idle, self.wake_watch.notified()).await.is_err() {
                 return io::Error::other("the connection was idle");
@@ -169,8 +179,8 @@ impl<Call> Link<Call> {
                 if !mem::take(&mut state.used) && !busy {
                     break;
                 }
-                silent = if mem::take(&mut state.heard) { 0 } else { silent + 1 };
-                if silent == SILENT_TICKS {
+                state.silent = if mem::take(&mut state.heard) { 0 } else { state.silent + 1 };
+                if state.silent == SILENT_TICKS {
                     return io::Error::other("it has stopped answering");
                 }
                 if !mem::take(&mut state.spoke) {

@@ -222,3 +222,30 @@ async fn a_peer_that_takes_no_new_connections_is_soon_out_of_reach() {
         () = tokio::time::sleep(Duration::from_secs(60)) => panic!("the connection lives on"),
     }
 }
+
+#[tokio::test]
+async fn a_path_that_drops_large_packets_shows_as_a_crawling_inflow() {
+    let (near, far) = pair().await;
+    let path = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (addr, behind) = (path.local_addr().unwrap().to_string(), far.addr.clone());
+    tokio::spawn(async move {
+        loop {
+            let (mut from, mut back) = path.accept().await.unwrap().0.into_split();
+            let (replies, mut to) = TcpStream::connect(&behind).await.unwrap().into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut from, &mut to).await });
+            tokio::spawn(async move {
+                drop(tokio::io::copy(&mut replies.take(20_000), &mut back).await);
+                std::future::pending::<()>().await;
+            });
+        }
+    });
+    tokio::spawn(near.transport.call(&addr, Channel::Bulk, vec![7; 30_000].into()));
+    for _ in 0..50 {
+        tokio::time::sleep(Duration::from_millis(250)).await;
+        near.call(&addr, "ping").await.unwrap();
+        if near.transport.inflows().get(&addr).is_some_and(|it| it.strain > 0.9) {
+            return;
+        }
+    }
+    panic!("{:?}", near.transport.inflows());
+}

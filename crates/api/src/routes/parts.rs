@@ -39,7 +39,7 @@ pub async fn parts(
     let (layout, cells) = (version.layout.clone(), region.clone());
     let shards: Vec<u32> = blocking(move || layout.shards(&cells).into_iter().collect()).await;
     let located = api.catalog().locate_recent(version.cells, &shards).await?;
-    let copies = api.catalog().copies() as usize;
+    let (copies, catalog) = (api.catalog().copies() as usize, api.catalog().clone());
     let listing = blocking(move || {
         let Version { schema, layout, .. } = &version;
         let part = |(id, cells): (u64, Region)| {
@@ -47,6 +47,8 @@ pub async fn parts(
             let replicas =
                 located.placement.replicas(layout.shard_of(first)).into_iter().take(copies);
             let shown = Region::from_iter(schema.squeeze(&cells.minus(&schema.region.start()).0));
+            // The address of a node that has gone may be another cluster's.
+            let replicas = replicas.filter(|peer| catalog.hears(peer.id));
             let replicas = replicas.map(|peer| node_url(&peer.addr)).collect();
             Part { id, ranges: (&shown).into(), keepers: replicas }
         };

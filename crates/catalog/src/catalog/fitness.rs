@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use halocline_core::{Error, Result, error};
+use halocline_core::{Error, JobId, Result, error};
 use tokio::{
     sync::{mpsc, oneshot},
     time::{Instant, sleep},
@@ -58,6 +58,11 @@ impl Catalog {
     /// the replica sets that it has yet to fill to other nodes, and gives it none for a while.
     pub fn report_failure_to_fill(&self, has_failed: bool) {
         self.0.node.replicator.lock().failed_to_fill = has_failed.then(Instant::now);
+    }
+
+    /// Says which jobs this node works on. Its drain waits for them.
+    pub fn report_jobs(&self, jobs: Vec<JobId>) {
+        *self.0.node.jobs.lock() = jobs;
     }
 
     /// Tells the leader how long this node's least recently checked file has gone unchecked.

@@ -6,7 +6,8 @@ use halocline_core::NodeId;
 
 use super::{margins::Margins, service::Service};
 use crate::{
-    DeadNode, DesiredState, Disks, Domain, NodeStatus, Status, consensus::Metadata, state::State,
+    DeadNode, DesiredState, Disks, Domain, NodeStatus, Phase, Status, consensus::Metadata,
+    state::State,
 };
 
 /// The disks that new data can go to.
@@ -53,6 +54,16 @@ impl Service {
         let node = |id| {
             let health = liveness.health(id);
             let heartbeat = health.heartbeat.clone().unwrap_or_default();
+            let mut phase = state.phase(id, metadata.membership.get_node(&id.0).is_some());
+            let mut waits_for_jobs = BTreeSet::from_iter(state.holding_up(id));
+            // Only the node itself knows which jobs have it as a substitute or a keeper.
+            for job in state.running_before_drain(id).filter(|_| liveness.live(id).is_some()) {
+                let is_used = heartbeat.jobs.as_ref().map(|jobs| jobs.contains(&job));
+                waits_for_jobs.extend((is_used == Some(true)).then_some(job));
+                if phase == Phase::Drained && is_used != Some(false) {
+                    phase = Phase::Draining;
+                }
+            }
             NodeStatus {
                 peer: state.peer(id),
                 info: state.node_info(id).clone(),
@@ -60,8 +71,8 @@ impl Service {
                 trouble: liveness.trouble(id),
                 voter: voters.contains(&id),
                 leader: id == self.link.me.id,
-                phase: state.phase(id, metadata.membership.get_node(&id.0).is_some()),
-                waits_for_jobs: state.holding_up(id),
+                phase,
+                waits_for_jobs: waits_for_jobs.into_iter().collect(),
                 reserved_for: state.reserved_until_ms(id).map(|until_ms| {
                     Duration::from_millis(until_ms.saturating_sub(self.clock_ms()))
                 }),

@@ -19,7 +19,7 @@ use std::{
 use bytes::Bytes;
 use call_back::Callers;
 use fitness::Fitness;
-use halocline_core::{Digest, Error, ErrorKind, Result};
+use halocline_core::{Digest, Error, ErrorKind, JobId, Result};
 use halocline_platform::{DiskState, Platform, Space};
 use parking_lot::Mutex;
 use tokio::{
@@ -77,6 +77,8 @@ pub(crate) struct LocalNode {
     /// That of all its disks, and that of the best one for the catalog's files.
     space: Mutex<(Space, Space)>,
     failed_disks: Mutex<Vec<FailedDisk>>,
+    /// The jobs that the engine works on here.
+    pub jobs: Mutex<Vec<JobId>>,
     volume: u64,
     pub replicator: Mutex<ReplicatorReport>,
     /// Where roll calls go, once the engine has started.
@@ -108,6 +110,7 @@ impl LocalNode {
             leadership: Leadership::default(),
             space: Mutex::default(),
             failed_disks: Mutex::default(),
+            jobs: Mutex::default(),
             volume,
             replicator: Mutex::default(),
             roll_calls: Mutex::default(),
@@ -291,6 +294,8 @@ impl LocalNode {
         let (voter, (space, for_catalog)) = (self.seat.voter(), *self.space.lock());
         let (replicator, fitness) = (*self.replicator.lock(), *self.fitness.borrow());
         let is_recent = |then: Instant| then.elapsed() < timeouts::FAILED_TO_FILL;
+        let members = self.view.members.list();
+        let is_draining = members.iter().any(|it| it.draining && it.peer.id == self.link.me.id);
         Heartbeat {
             roster_stamp: self.view.members.stamp(),
             seated: voter.as_ref().is_some_and(|voter| voter.is_taking_part())
@@ -308,6 +313,7 @@ impl LocalNode {
             cannot_fill: replicator.failed_to_fill.is_some_and(is_recent),
             oldest_check: replicator.oldest_check.map(|(age, then)| age + then.elapsed()),
             date_ms: self.link.platform.host.now_ms(),
+            jobs: is_draining.then(|| self.jobs.lock().clone()),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use halocline_core::{JobId, Result, error};
+use halocline_core::{JobId, NodeId, Result, error};
 use serde::{Deserialize, Serialize};
 
 use super::{State, Write, change::Assign};
@@ -59,6 +59,12 @@ impl Write for Rescue {
 }
 
 impl State {
+    /// The running jobs that began before a node's drain. No later one chooses it as a substitute.
+    pub fn running_before_drain(&self, id: NodeId) -> impl Iterator<Item = JobId> {
+        let last = self.draining.contains(&id).then(|| self.nodes[&id].last_job_before);
+        self.running.keys().copied().take_while(move |job| Some(job.0) <= last)
+    }
+
     pub(super) fn runs_under(&self, job: JobId, fence: u64) -> bool {
         self.running.contains_key(&job) && self.jobs[&job].fence == fence
     }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use halocline_core::{NodeId, Peer};
+use halocline_core::{JobId, NodeId, Peer};
 use serde::{Deserialize, Serialize};
 
 use crate::{Directives, FailedDisk, Trouble, raft::Position, state::RosterUpdate};
@@ -38,6 +38,8 @@ pub(crate) struct Heartbeat {
     pub oldest_check: Option<Duration>,
     /// The date on the node's machine.
     pub date_ms: u64,
+    /// The jobs that it works on, if it knows that it is draining.
+    pub jobs: Option<Vec<JobId>>,
 }
 
 #[derive(Serialize, Deserialize)]

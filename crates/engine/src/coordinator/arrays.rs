@@ -75,13 +75,12 @@ impl Arrays {
         stages.flat_map(|(_, kept)| kept.located.placement.nodes()).any(|peer| is_among(peer.id))
     }
 
-    /// Whether some shard has no replica but these nodes.
-    pub fn has_shard_only_on(&self, is_among: impl Fn(NodeId) -> bool) -> bool {
-        self.0.values().any(|Kept { located, .. }| {
-            let mut copied =
-                located.placement.shards().filter(|&it| located.stripe_of(it).is_none());
-            copied.any(|it| located.placement.replicas(it).iter().all(|peer| is_among(peer.id)))
-        })
+    pub fn names(&self) -> Vec<Stored> {
+        self.0.keys().copied().collect()
+    }
+
+    pub fn get(&self, array: Stored) -> &Kept {
+        &self.0[&array]
     }
 
     fn placement(&self, array: Stored) -> &Placement {
@@ -260,6 +259,18 @@ pub fn with_all_voters(placement: &Placement, catalog: &Catalog) -> Placement {
         (shard, nodes)
     };
     placement.shards().filter(|&shard| !Stripe::is_parity(shard)).map(voters).collect()
+}
+
+/// Gives other nodes each shard whose own have all gone, if a stage reads nothing that is stored with its shards.
+pub fn rehome(spec: &mut Spec, catalog: &Catalog, has_gone: impl Fn(NodeId) -> bool) {
+    let placement = &spec.placement;
+    let is_homeless = |shard| placement.replicas(shard).iter().all(|node| has_gone(node.id));
+    let is_free = spec.reads.is_empty() && spec.stage.formula().is_some();
+    if is_free && placement.shards().any(is_homeless) {
+        let live = with_all_voters(placement, catalog);
+        let home = |it| (it, if is_homeless(it) { &live } else { placement }.replicas(it));
+        spec.placement = placement.shards().map(home).collect();
+    }
 }
 
 /// A shard's replicas in the first of these placements that has it.

@@ -9,16 +9,19 @@ use halocline_catalog::{
     Catalog, Dispute, FinishedShard, Job, JobState, Located, Outcome, Precedent, Setback, Stats,
     Verdict,
 };
-use halocline_core::{BrickId, Counter, Digest, Error, ErrorKind, Result, StageId, Stripe, error};
+use halocline_core::{
+    BrickId, Counter, Digest, Error, ErrorKind, NodeId, Result, StageId, Stripe, error,
+};
 use halocline_platform::{Account, Priority, Share};
 use halocline_store::Manifest;
 use tokio::time::{Instant, sleep};
 
 use super::{
     FanOut,
-    arrays::{Arrays, StageSetup},
+    arrays::{Arrays, StageSetup, rehome},
     budget::Budget,
     costs::{Costs, chunks_of},
+    losses::Losses,
     observers::Observers,
     precedent::{self, Earlier},
     protection::Choice,
@@ -175,10 +178,15 @@ impl JobDriver {
         let stage = StageId { job: self.job.id, index };
         let run = RunId { stage, attempt: self.job.scrutiny.attempt, variant: self.variant() };
         let setup = self.arrays.setup(self.catalog(), &self.job, index).await;
-        let setup = match setup {
+        let mut setup = match setup {
             Ok(setup) => setup,
             Err(error) => return ControlFlow::Break(self.fail(error, None).await),
         };
+        // Work that may have killed its nodes must not go on to others.
+        if self.budget.spent() <= 1 {
+            let has_gone = |node| !self.catalog().hears(node) && !self.roll.has_reported(node);
+            rehome(&mut setup.spec, self.catalog(), has_gone);
+        }
         let policy = setup.spec.policy.clone();
         let outcome = self.drive(run, setup).await;
         if let Some(dispute) = dispute_of(run, &policy, &outcome) {
@@ -274,9 +282,13 @@ impl JobDriver {
             if self.failure.is_some() { timeouts::SALVAGE_STUCK } else { timeouts::STAGE_STUCK };
         // The work may only be long, so this doubles with each attempt that has been spent.
         let for_silence = timeouts::STAGE_STUCK * 2u32.saturating_pow(self.budget.spent());
-        let Self { local, job, roll, budget, observers, costs, .. } = self;
-        let driver = StageDriver { local, job, budget, observers, costs, sick: &sick };
-        driver.run(run, setup, plans, roll, Patience { for_retries, for_silence }).await
+        let patience =
+            Patience { for_retries, for_silence, has_had_setback: self.budget.spent() > 0 };
+        let may_resign = self.failure.is_none() && self.successors().next().is_some();
+        let Self { local, job, arrays, roll, budget, observers, costs, .. } = self;
+        let driver =
+            StageDriver { local, job, arrays, budget, observers, costs, sick: &sick, may_resign };
+        driver.run(run, setup, plans, roll, patience).await
     }
 
     /// Tells the catalog that replicas disagreed. It continues if the job may go on as it is.
@@ -372,7 +384,7 @@ impl JobDriver {
         stage: u32,
         Stuck { error, prospect, .. }: &Stuck,
     ) -> Option<Remedy> {
-        if self.failure.is_some() || !error.is_retryable() {
+        if self.failure.is_some() || !error.is_retryable() || *prospect == Prospect::Hung {
             return None;
         }
         if *prospect == Prospect::Deadly {
@@ -383,8 +395,18 @@ impl JobDriver {
         if *prospect == Prospect::PartLost && is_sure {
             return None;
         }
+        let may_resign = self.successors().next().is_some();
+        if *prospect == Prospect::InputLost {
+            return if self.catalog().leads() && may_resign {
+                Some(Remedy::Resign)
+            } else if self.catalog().steady_for() < timeouts::REJOIN {
+                Some(Remedy::Repeat)
+            } else {
+                self.start_over().await
+            };
+        }
         let has_found_losses = self.roll.probe_silent(&self.local).await;
-        if self.roll.has_unconfirmed_silence(self.catalog().leads()) {
+        if self.roll.has_unconfirmed_silence(self.catalog().leads()) && may_resign {
             return Some(Remedy::Resign);
         }
         if has_found_losses || *prospect == Prospect::Busy {
@@ -402,9 +424,14 @@ impl JobDriver {
         if !has_lost_work && stage <= self.started_over_from {
             return None;
         }
+        self.start_over().await
+    }
+
+    /// None if some of the job's sources is lost, wherever they are now.
+    async fn start_over(&self) -> Option<Remedy> {
         let sources = Arrays::of_sources(self.catalog(), &self.job.submission, None).await.ok()?;
-        let has_lost_source = sources.has_shard_only_on(|node| !self.catalog().hears(node));
-        (!has_lost_source).then_some(Remedy::StartOver(sources))
+        let losses = Losses::among(&self.local, &sources, &sources.names()).await;
+        losses.shards.is_empty().then_some(Remedy::StartOver(sources))
     }
 
     /// Gives up on some of a stage's shards. Later stages still make all that does not need those, so
@@ -424,15 +451,19 @@ impl JobDriver {
         ControlFlow::Continue(id.index + 1)
     }
 
+    fn successors(&self) -> impl Iterator<Item = NodeId> + use<> {
+        let members = self.catalog().members();
+        let others = members.iter().filter(|it| it.alive && it.peer != *self.local.me());
+        Vec::from_iter(others.map(|it| it.peer.id)).into_iter()
+    }
+
     /// Passes the job to any other live node, which starts again from the first stage.
     async fn resign(&self) -> Ending {
         let Self { local, job, .. } = self;
         tracing::warn!(job = %job.id, "replicas cannot be reached from here; passing the job on");
         loop {
-            let members = local.catalog.members();
-            let others = members.iter().filter(|member| member.alive && member.peer != *local.me());
-            if let Some(successor) = others.min_by_key(|_| local.platform.host.random())
-                && local.catalog.hand_over(job.id, job.fence, successor.peer.id).await.is_ok()
+            if let Some(successor) = self.successors().min_by_key(|_| local.platform.host.random())
+                && local.catalog.hand_over(job.id, job.fence, successor).await.is_ok()
             {
                 return Ending::TakenOver;
             }

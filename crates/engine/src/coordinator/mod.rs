@@ -7,6 +7,8 @@
 //! | Say where a stage's inputs are, and who computes each shard | [`arrays`], [`precedent`], [`shards`] |
 //! | Send each worker its assignment, and hear its reports | [`stage`], [`fan_out`] |
 //! | Compare the workers' results, and replace those that fail | [`tally`] |
+//! | Hear once more from each node that a commit cites | [`roll_call`] |
+//! | Find the inputs that are lost | [`losses`] |
 //! | Judge each worker, and count the job's attempts | [`roll`], [`budget`] |
 //! | Hold what it writes against its user's quota | [`quota`] |
 //! | Tell clients how the job stands | [`observers`], [`watch`], [`inspect`] |
@@ -23,6 +25,7 @@ mod fan_out;
 mod holders;
 mod inspect;
 mod job;
+mod losses;
 mod observers;
 mod pace;
 mod place;
@@ -32,6 +35,7 @@ mod quota;
 mod revive;
 mod ring;
 mod roll;
+mod roll_call;
 mod shards;
 mod stage;
 mod stripes;

@@ -47,6 +47,8 @@ struct Entry {
     changed: Option<Instant>,
     /// The one that its last report cited.
     incarnation: Option<u64>,
+    /// Whether it has ever fallen silent or restarted.
+    has_stopped: bool,
     /// The last of its incarnations whose receipts the catalog has refused.
     refused: Option<u64>,
 }
@@ -76,6 +78,7 @@ impl Roll {
             verdict: Verdict::Sound,
             changed: None,
             incarnation: None,
+            has_stopped: false,
             refused: None,
         });
         // It may have come back at another address.
@@ -120,6 +123,14 @@ impl Roll {
         self.entries.get(&node).is_some_and(|it| it.verdict.is_lost() && it.changed <= Some(time))
     }
 
+    pub fn has_stopped(&self, node: NodeId) -> bool {
+        self.entries.get(&node).is_some_and(|entry| entry.has_stopped)
+    }
+
+    pub fn has_reported(&self, node: NodeId) -> bool {
+        self.entries.get(&node).is_some_and(|entry| entry.incarnation.is_some())
+    }
+
     /// The receipt for any shard that a node's last report showed as sealed.
     pub fn receipt(&self, node: NodeId) -> Receipt {
         Receipt { node, incarnation: self.entries[&node].incarnation.expect("it has reported") }
@@ -130,11 +141,14 @@ impl Roll {
         let entry = self.entry(node);
         let is_stale = entry.refused >= Some(incarnation);
         entry.judge(if is_stale { Verdict::Stale } else { Verdict::Sound }, now);
-        entry.incarnation.replace(incarnation).is_some_and(|last| last < incarnation)
+        let is_new = entry.incarnation.replace(incarnation).is_some_and(|last| last < incarnation);
+        entry.has_stopped |= is_new;
+        is_new
     }
 
     pub fn note_silence(&mut self, node: NodeId, now: Instant) {
         if self.verdict(node).answers() {
+            self.entry(node).has_stopped = true;
             self.entry(node).judge(Verdict::Silent, now);
         }
     }

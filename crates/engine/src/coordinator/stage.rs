@@ -12,17 +12,19 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use halocline_catalog::Job;
-use halocline_core::{Counter, NodeId, Peer};
+use halocline_core::{Counter, NodeId, Peer, Stored};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use super::{
     FanOut,
-    arrays::{Manifests, StageSetup},
+    arrays::{Arrays, Manifests, StageSetup},
     budget::Budget,
     costs::Costs,
     fan_out::setup_bytes,
+    losses::Losses,
     observers::{Look, Observers},
     roll::{Roll, Verdict},
+    roll_call::RollCall,
     shards::ShardPlan,
     tally::{Finished, Halt, Patience, Tally},
 };
@@ -50,11 +52,14 @@ pub struct StageOutcome {
 pub struct StageDriver<'a> {
     pub local: &'a LocalNode,
     pub job: &'a Job,
+    pub arrays: &'a Arrays,
     pub budget: &'a mut Budget,
     pub observers: &'a mut Observers,
     pub costs: &'a mut Costs,
     /// The nodes that are on [trial](super::trials).
     pub sick: &'a BTreeSet<NodeId>,
+    /// Whether another coordinator could take the job.
+    pub may_resign: bool,
 }
 
 /// A stage that is running.
@@ -72,6 +77,7 @@ struct Polling<'a> {
     max_silence: Duration,
     /// The nodes that all workers have been told are slow.
     slow: BTreeSet<NodeId>,
+    roll_call: RollCall,
 }
 
 /// How the polling of one worker stands.
@@ -120,6 +126,8 @@ impl<'a> StageDriver<'a> {
         if !spec.placement.nodes().iter().all(|peer| catalog.hears(peer.id)) {
             drop(timeout(timeouts::HEDGE_SILENCE, catalog.fresh_members()).await);
         }
+        let inputs = Vec::from_iter(spec.reads.keys().chain(spec.tables.keys()).copied());
+        let losses = Losses::among(self.local, self.arrays, &inputs).await;
         let (members, suspects) = (self.local.catalog.members(), spec.policy.suspects.clone());
         let poll = |(node, manifests)| (node, Poll { manifests, ..Poll::default() });
         let mut polling = Polling {
@@ -132,25 +140,47 @@ impl<'a> StageDriver<'a> {
             in_flight: FuturesUnordered::new(),
             max_silence: timeouts::worker_silence(spec.placement.nodes().len()),
             slow: BTreeSet::new(),
+            roll_call: RollCall::default(),
         };
         // An inherited stripe's keepers may have none of the source.
         let mut nodes = spec.placement.nodes().to_vec();
         let placed = BTreeSet::from_iter(nodes.iter().map(|peer| peer.id));
         nodes.extend(polling.tally.workers().filter(|peer| !placed.contains(&peer.id)).cloned());
-        let result = polling.until_finished(&nodes).await;
+        let result = polling.until_finished(&nodes, &inputs, losses).await;
         let Polling { driver, tally, .. } = polling;
         driver.budget.note_progress(run, tally.headway());
         driver.costs.account.add(Counter::Substitutes, tally.substitutes());
         driver.costs.slow_paces.extend(tally.speeds.slow_paces());
         tally.late_nodes().for_each(|peer| driver.costs.times.hear(peer, true));
-        let has_dissent_over_totals = tally.has_dissent_over_totals();
-        StageOutcome { result, outvoted: tally.outvoted(), has_dissent_over_totals }
+        let (mut outvoted, mut has_dissent_over_totals) =
+            (tally.outvoted(), tally.has_dissent_over_totals());
+        // Only a formula's refusals are arithmetic. An import's may be a matter of one node's files.
+        if result.is_ok() && spec.stage.formula().is_some() {
+            let is_news =
+                tally.own_refusers.iter().any(|it| !spec.policy.suspects.contains_key(it));
+            has_dissent_over_totals |= is_news && spec.has_scan();
+            outvoted.extend(tally.own_refusers);
+        }
+        StageOutcome { result, outvoted, has_dissent_over_totals }
     }
 }
 
 impl Polling<'_> {
-    async fn until_finished(&mut self, nodes: &[Peer]) -> Result<BTreeMap<u32, Finished>, Halt> {
-        let local = self.driver.local;
+    async fn until_finished(
+        &mut self,
+        nodes: &[Peer],
+        inputs: &[Stored],
+        losses: Losses,
+    ) -> Result<BTreeMap<u32, Finished>, Halt> {
+        let (local, arrays) = (self.driver.local, self.driver.arrays);
+        self.note_losses(losses)?;
+        let next_survey = || {
+            Box::pin(async move {
+                sleep(timeouts::JOB_POLL).await;
+                Losses::among(local, arrays, inputs).await
+            })
+        };
+        let mut survey = next_survey();
         for peer in nodes {
             self.tally.meet(peer, local.peers.is_silent(peer, self.max_silence));
         }
@@ -168,12 +198,17 @@ impl Polling<'_> {
                     self.tally.tick(local.catalog.members(), Instant::now())?
                 }
                 Some(answers) = self.in_flight.next() => self.hear_group(answers)?,
+                losses = &mut survey => {
+                    self.note_losses(losses)?;
+                    survey = next_survey();
+                    continue;
+                }
                 Some(look) = self.driver.observers.next_look() => {
                     self.show(look);
                     continue;
                 }
             };
-            if let Some(shards) = self.tally.finished()? {
+            if let Some(shards) = self.finished(nodes)? {
                 return Ok(shards);
             }
             self.announce_slow_nodes(nodes);
@@ -185,6 +220,44 @@ impl Polling<'_> {
                 }
             }
         }
+    }
+
+    /// The catalog's leader cannot confirm its own losses, so it leaves the wait for them to another node.
+    fn note_losses(&mut self, losses: Losses) -> Result<(), Halt> {
+        self.tally.note_losses(losses, Instant::now());
+        match self.driver.may_resign && self.driver.local.catalog.leads() {
+            true => self.tally.check_losses(),
+            false => Ok(()),
+        }
+    }
+
+    /// Every shard with its receipts, once all are finished and any [`RollCall`] has been answered.
+    fn finished(&mut self, nodes: &[Peer]) -> Result<Option<BTreeMap<u32, Finished>>, Halt> {
+        if self.roll_call.is_waiting(|node| self.tally.answers(node)) {
+            return Ok(None);
+        }
+        let Some(shards) = self.tally.finished()? else {
+            self.roll_call.cancel();
+            return Ok(None);
+        };
+        if self.run.stage.index as usize + 1 < self.driver.job.submission.program.stages.len() {
+            return Ok(Some(shards));
+        }
+        let mut owed = self.roll_call.call(&shards, Instant::now());
+        if owed.is_empty() {
+            return Ok(Some(shards));
+        }
+        // The usual groups have their connections open.
+        let mut groups = FanOut::new(self.driver.local.clone()).groups(nodes, self.max_silence);
+        groups.retain(|group| group.iter().any(|peer| owed.contains(peer)));
+        for group in &mut groups {
+            let forwarder = Some(group[0].id).filter(|&node| self.tally.answers(node));
+            group.retain(|peer| owed.remove(peer) || Some(peer.id) == forwarder);
+        }
+        for group in groups.into_iter().chain(owed.into_iter().map(|peer| vec![peer])) {
+            self.assign(group, Duration::ZERO);
+        }
+        Ok(None)
     }
 
     /// Tells the workers at once if another node has become slow, since they may be waiting for it.
@@ -269,6 +342,7 @@ impl Polling<'_> {
         match heard {
             Heard::Report(report) => {
                 costs.times.hear(peer, false);
+                self.roll_call.note_report(peer.id, Instant::now());
                 poll.seen = Some(report.revision);
                 poll.is_done = !report.is_busy();
                 local.platform.host.reached("job.report_heard");
@@ -294,6 +368,7 @@ impl Polling<'_> {
     fn assign(&mut self, group: Vec<Peer>, pause: Duration) {
         let is_group_busy =
             group.iter().any(|peer| !self.polls.entry(peer.id).or_default().is_done);
+        let is_roll_call = group.iter().any(|peer| self.roll_call.awaits(peer.id));
         let (now, outlook) = (Instant::now(), self.tally.outlook());
         let hold =
             ((now - self.started) / 3).clamp(timeouts::STAFFING_PERIOD, timeouts::REPORT_HOLD);
@@ -305,7 +380,7 @@ impl Polling<'_> {
             // A node that seems down answers at once to show that it is not. So does one that has
             // finished, or it would delay the receipts of the rest of its group.
             let must_answer_at_once =
-                !self.tally.answers(peer.id) || (is_group_busy && poll.is_done);
+                is_roll_call || !self.tally.answers(peer.id) || (is_group_busy && poll.is_done);
             let setup = || Setup { spec: Bytes::new(), manifests: poll.manifests.clone() };
             let assignment = Assignment {
                 run: self.run,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use halocline_catalog::{Located, Version};
-use halocline_core::{Canvas, Choice, Region, Result, ensure, error, limits};
+use halocline_core::{Canvas, Choice, ErrorKind, Region, Result, ensure, error, limits};
 
 use crate::{
     local::{LocalNode, errand, user_number},
@@ -100,6 +100,9 @@ impl Reader {
             Ok(runs) => return Ok(runs),
             Err(cause) => cause,
         };
+        if cause.kind == ErrorKind::Corrupt {
+            self.ensure_no_suspect().await?;
+        }
         // The version may have been purged meanwhile, or its shards moved.
         let located = self.local.catalog.locate(version.cells, Some(shards)).await?;
         let Version { name, number, .. } = version;
@@ -110,6 +113,18 @@ impl Reader {
             return Err(lost(cause));
         }
         read_all(&located).await.map_err(lost)
+    }
+
+    /// A node that miscalculates takes sound packed tiles for damaged, and has been named for that by now.
+    async fn ensure_no_suspect(&self) -> Result<()> {
+        let (me, members) = (self.local.me(), self.local.catalog.fresh_members().await?);
+        ensure!(
+            members.iter().all(|it| it.peer.id != me.id || it.sanction.is_none()),
+            Unavailable,
+            "node {} has miscalculated, and cannot decode these cells; ask another node",
+            me.addr
+        );
+        Ok(())
     }
 
     /// Cuts a read into runs, and says where each is to be had.

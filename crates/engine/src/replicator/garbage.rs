@@ -60,7 +60,7 @@ impl Replicator {
         listing.await
     }
 
-    /// Finds the shards that the snapshot proves nobody needs, and deletes such totals at once.
+    /// Finds the shards that the snapshot proves nobody needs, and deletes such totals and bricks at once.
     pub(super) async fn find_garbage(
         &self,
         listing_of_disk: DiskListing,
@@ -69,8 +69,11 @@ impl Replicator {
         let (replicator, holdings) = (self.clone(), holdings.clone());
         let sorting = self.local.store.blocking(move |store| {
             let Holdings { sets, only, running, reusable, next_job, .. } = holdings;
-            let listed = sets.into_iter().flat_map(|set| set.shards);
-            let listed: BTreeSet<ShardId> = listed.map(|(shard, _)| shard).collect();
+            let listed = BTreeMap::from_iter(sets.into_iter().flat_map(|set| set.shards));
+            for shard in store.contested_shards() {
+                // What is not removed here goes with its shard.
+                drop(listed.get(&shard).map(|&manifest| store.remove_rivals(shard, manifest)));
+            }
             let disk = &replicator.local.platform.disk;
             // Work that is kept only for reuse is the first to go from a disk that is short of space.
             let spaces = disk.spaces()?;
@@ -87,7 +90,7 @@ impl Replicator {
 
             let DiskListing { mut held, mut loose, totals, .. } = listing_of_disk;
             loose.extend(held.extract_if(.., |shard| is_told(&shard.stage.job)));
-            held.extend(loose.extract_if(.., |shard| listed.contains(shard)));
+            held.extend(loose.extract_if(.., |shard| listed.contains_key(shard)));
             loose.retain(|shard| !is_live(&shard.stage.job) && !is_reusable(shard));
             let in_versions = jobs_of(&held);
             replicator.local.totals.retain(|job| {

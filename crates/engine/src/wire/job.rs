@@ -8,8 +8,8 @@ use std::{
 use bytes::Bytes;
 use halocline_catalog::{Job, Located, Stats, Version};
 use halocline_core::{
-    BrickId, Counters, Digest, Error, JobId, Layout, NodeId, Peer, Placement, Region, Stage,
-    StageId, Stored,
+    Action, BrickId, Counters, Digest, Error, JobId, Layout, NodeId, Peer, Placement, Region,
+    Stage, StageId, Stored,
 };
 use halocline_platform::Spent;
 use halocline_store::{Manifest, parity::Imprint};
@@ -52,6 +52,13 @@ pub struct Spec {
     pub stripes: Vec<StripePlan>,
     /// The arrays that have stripes, among its `reads` and its `base`.
     pub striped: BTreeSet<StageId>,
+}
+
+impl Spec {
+    pub fn has_scan(&self) -> bool {
+        let mut operators = self.stage.formula().into_iter().flat_map(|it| &it.operators);
+        operators.any(|operator| matches!(operator.action, Action::Scan(_)))
+    }
 }
 
 /// A stored array, and where those of its shards are that a job needs.
@@ -180,6 +187,8 @@ pub struct Report {
     pub written: BTreeMap<u32, Written>,
     /// The bricks that have gone into its rows of parity from earlier work.
     pub reused_in_rows: Vec<BrickId>,
+    /// Whether another node has refused it a value as invalid. Its own refusals may then be only echoes.
+    pub was_refused: bool,
     pub counts: Counters,
     pub longest_wait: Duration,
     /// The time from its first assignment until it first had nothing left to do.
@@ -245,6 +254,9 @@ pub struct Flow {
     pub strain: u8,
 }
 
+/// Shards of a stage's inputs that no node can give.
+pub type LostShards = BTreeSet<(Stored, u32)>;
+
 /// What a coordinator can see of a stage, and a worker cannot.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Outlook {
@@ -254,6 +266,7 @@ pub struct Outlook {
     pub unkept: BTreeSet<u32>,
     /// How long none of the other nodes has done any work.
     pub still_for: Duration,
+    pub lost: LostShards,
 }
 
 /// What came of one assignment.

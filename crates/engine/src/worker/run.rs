@@ -113,7 +113,8 @@ impl Run {
         work.await
     }
 
-    pub fn take_outlook(&self, Outlook { slow, unkept, still_for }: &Outlook) {
+    pub fn take_outlook(&self, Outlook { slow, unkept, still_for, lost }: &Outlook) {
+        self.maker.exchange().iter().for_each(|exchange| exchange.note_lost(lost));
         unkept.iter().filter_map(|&shard| self.feed(shard)).for_each(Feed::dismiss_keepers);
         slow.iter().for_each(|&node| self.context.local.peers.note_slow(node));
         self.context.progress.note_still_for(*still_for);

@@ -101,10 +101,12 @@ impl Runs {
         }
     }
 
-    /// Stops some runs, and says whether any may leave files behind.
+    /// Stops some runs, tells the catalog which jobs are left, and says whether any may leave files behind.
     fn stop(&self, which: impl Fn(&RunId) -> bool) -> bool {
         let mut stopped = Vec::new();
         self.table.send_modify(|table| stopped.extend(table.extract_if(.., |id, _| which(id))));
+        let jobs = self.table.borrow().keys().map(|id| id.stage.job).collect();
+        self.services.local.catalog.report_jobs(jobs);
         stopped.iter().for_each(|(_, run)| run.stop());
         self.services.memo.retain(|(id, _)| !which(id));
         stopped.iter().any(|(_, run)| run.may_leave_files())

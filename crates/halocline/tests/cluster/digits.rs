@@ -224,6 +224,11 @@ async fn a_node_that_cannot_decode_packed_cells_is_named() {
         found.copies_good == 3 * found.bricks
     };
     eventually("another node has its copies", is_whole).await;
+
+    let client = site.only(replica);
+    let read = client.request_raw("GET", "/v1/arrays/imported/cells?version=1", None, HANG).await;
+    let refusal = read.expect_err("it gives no cells").message;
+    assert!(refusal.contains("has miscalculated") && !refusal.contains("no replica"), "{refusal}");
 }
 
 #[tokio::test]

@@ -2,11 +2,12 @@
 
 use std::{fs, os::unix::fs::MetadataExt};
 
+use halocline::model::Part;
 use halocline_core::ErrorKind;
 
 use crate::{
     jobs::{SMALL_BRICKS, Stored, cumsum, sea, smooth},
-    lab::Lab,
+    lab::{HANG, Lab, eventually},
 };
 
 async fn start(flags: &str) -> (Lab, Stored) {
@@ -185,4 +186,20 @@ async fn nodes_that_were_given_up_for_dead_come_back() {
     lab.check_copies(&sea).await;
     lab.erase(&voters[2..4]).await;
     lab.compute(&newer, &smooth(1), "soft").await;
+}
+
+#[tokio::test]
+async fn no_reader_is_sent_to_a_node_that_has_gone() {
+    let (lab, _) = start("--copies 1 --dead-after 2s").await;
+    let keepers = async || {
+        let parts =
+            lab.client.request_raw("GET", "/v1/arrays/sea/parts?version=1", None, HANG).await;
+        let parts: Vec<Part> = serde_json::from_slice(&parts.unwrap()).unwrap();
+        Vec::from_iter(parts.iter().flat_map(|it| &it.keepers).map(|url| lab.node_at(url)))
+    };
+    let others = lab.nodes_where(|node| !node.voter).await;
+    let gone = keepers().await.into_iter().find(|node| others.contains(node)).unwrap();
+    lab.kill(&[gone]).await;
+    eventually("it is retired", async || !lab.status().await.dead_nodes.is_empty()).await;
+    eventually("it is not listed", async || !keepers().await.contains(&gone)).await;
 }

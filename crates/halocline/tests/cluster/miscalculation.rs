@@ -3,6 +3,7 @@
 use std::{fs, process::Command};
 
 use halocline::model::Suspicion;
+use halocline_reference::Array;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -118,4 +119,21 @@ async fn two_nodes_are_set_aside_and_a_third_is_only_named() {
         let output = lab.compute(&sea, &steps, "out").await;
         assert_eq!(output.count("disagreements"), 0);
     }
+}
+
+#[tokio::test]
+async fn a_node_that_wrongly_refuses_cells_is_named() {
+    let mut lab = Lab::start(&format!("--nodes 6 {SMALL_BRICKS}")).await;
+    let cells = (0..128 * 256).flat_map(|_| 2550_f64.to_le_bytes()).collect();
+    let array = Array::from_bytes(&["time", "y"], "float64", &[128, 256], &[4, 4], cells);
+    let source = lab.put("sea", array.unwrap()).await;
+    lab.spoil(1).await;
+    // Rounded upwards, each cell comes to 256.
+    let steps = json!([
+        {"op": "multiply", "other": 0.1},
+        {"op": "apply", "function": "ceil"},
+        {"op": "astype", "dtype": "uint8"},
+    ]);
+    lab.compute_afresh(&source, &steps).await;
+    assert_eq!(Vec::from_iter(lab.suspects().await.into_iter().map(|it| it.0)), [1]);
 }

@@ -148,6 +148,26 @@ async fn the_answer_to_a_plan_is_checked_with_two_nodes_down() {
 }
 
 #[tokio::test]
+async fn two_sound_nodes_of_five_answer_no_plan_on_which_the_third_errs() {
+    let mut lab = Lab::start("--nodes 5").await;
+    lab.put("sea", sea(1)).await;
+    lab.spoil(ODD).await;
+    lab.kill(&[1, 2]).await;
+    let steps = serde_json::from_value(json!([{"op": "assign_attrs", "attrs": {"depth": 0.3}}]));
+    let plan = Plan { source: "sea".into(), version: None, steps: steps.unwrap() };
+    let json = serde_json::to_vec(&plan).unwrap();
+    let refuse = async |node| {
+        let client = lab.via(node).with_given_nodes_only();
+        client.array("sea", None).await.unwrap();
+        let answer =
+            client.request_raw("POST", "/v1/plan?labels=true", Some(json.clone().into()), HANG);
+        let refusal = answer.await.unwrap_err();
+        assert!(refusal.message.contains("no majority"), "{refusal}");
+    };
+    futures::future::join_all([ODD, 3, 4].map(refuse)).await;
+}
+
+#[tokio::test]
 async fn nothing_may_be_given_twice() {
     let lab = Lab::start("--nodes 5").await;
     lab.put("sea", sea(1)).await;

@@ -1,7 +1,8 @@
 //! Jobs that could be tried for ever, and must end.
 
 use std::{
-    cell::Cell,
+    cell::RefCell,
+    collections::BTreeSet,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -73,11 +74,17 @@ fn a_coordinator_that_reaches_few_nodes_passes_its_job_on() {
 /// Runs a job that kills each node that reaches a step, while a supervisor starts them again. It
 /// gives the job's error, and the number of deaths.
 fn run_a_killer(setup: Setup, target: &'static str) -> (Error, usize) {
-    let (cluster, deaths) = (Cluster::new(setup), Cell::new(0));
+    let (error, deaths) = victims_of_a_killer(setup, target);
+    (error, deaths.len())
+}
+
+/// The same, with the node of each death.
+fn victims_of_a_killer(setup: Setup, target: &'static str) -> (Error, Vec<usize>) {
+    let (cluster, deaths) = (Cluster::new(setup), RefCell::new(Vec::new()));
     let client = &Client::new(&cluster, Rng::with_seed(1));
     let revive = || {
         for node in (0..cluster.machines.len()).filter(|&it| cluster.machines[it].is_down()) {
-            deaths.set(deaths.get() + 1);
+            deaths.borrow_mut().push(node);
             cluster.boot(node);
         }
     };
@@ -110,7 +117,7 @@ fn run_a_killer(setup: Setup, target: &'static str) -> (Error, usize) {
         on_reached(&cluster, |_, _| {});
         revive();
         derive(client, &source, &chain()).await;
-        (error, deaths.get())
+        (error, deaths.take())
     })
 }
 
@@ -136,14 +143,18 @@ fn a_job_that_kills_every_node_fails() {
 
 #[test]
 fn a_shard_that_kills_its_replicas_fails_its_job() {
-    let run = |seed| run_a_killer(one_shard(seed), "brick.before_sync");
-    let blames_workers = |error: &Error| error.message.contains("nodes keep stopping");
-    let (error, deaths) = run(0);
+    let (error, deaths) = run_a_killer(one_shard(0), "brick.before_sync");
+    assert!(error.message.contains("nodes keep stopping"), "{error}");
     assert!((3..=3 * 3 * ATTEMPTS).contains(&deaths), "{deaths}");
-    // Its coordinator may be among the victims, and timing decides whose death is the last.
-    if !blames_workers(&error) {
-        assert!(error.message.contains("keeps losing its coordinator"), "{error}");
-        assert!((1..8).any(|seed| blames_workers(&run(seed).0)));
+}
+
+#[test]
+fn a_shard_that_kills_its_replicas_kills_no_other_node() {
+    for seed in 1..12 {
+        let (error, deaths) = victims_of_a_killer(one_shard(seed), "brick.before_sync");
+        assert!(error.message.contains("nodes keep stopping"), "seed {seed}: {error}");
+        assert!(deaths.len() <= 3 * 3 * ATTEMPTS, "seed {seed}: {deaths:?}");
+        assert_eq!(BTreeSet::from_iter(deaths).len(), 3, "seed {seed}");
     }
 }
 

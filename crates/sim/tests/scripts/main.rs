@@ -9,6 +9,7 @@ mod half_dead;
 mod imports;
 mod layouts;
 mod links;
+mod lost_cells;
 mod messages;
 mod miscalculation;
 mod moves;

@@ -363,3 +363,16 @@ fn an_upload_that_is_finished_again_with_other_parts_blames_nobody() {
         assert!(suspects(client).await.is_empty());
     });
 }
+
+#[test]
+fn the_bricks_of_a_spoiled_attempt_go_once_the_job_has_committed() {
+    let cluster = Cluster::new(Setup::new(0));
+    play(&cluster, async |client, source| {
+        let _culprit = spoil_once(&cluster, "total", 0);
+        let (output, job) = derive(client, &source, &cumsum()).await;
+        assert!(job.scrutiny.attempt > 0);
+        cluster.sleep(10 * SECOND).await;
+        let files = cluster.machines.iter().map(|it| crate::rot::bricks(it, output.cells).len());
+        assert_eq!(files.sum::<usize>() as u64, 3 * job.stats.counts["bricks_total"]);
+    });
+}

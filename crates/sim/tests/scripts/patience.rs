@@ -9,18 +9,21 @@ use std::{
 };
 
 use bytes::Bytes;
+use fastrand::Rng;
 use futures::future::BoxFuture;
-use halocline_catalog::JobState;
+use halocline_catalog::{DesiredState, JobState, Phase};
 use halocline_engine::Engine;
 use halocline_platform::{Channel, Handler};
-use halocline_sim::{Cluster, Setup};
+use halocline_sim::{Client, Cluster, Setup, repaired, settled};
 use serde_json::json;
 use tokio::sync::Mutex;
 
 use crate::{
-    SECOND, chain, committed,
+    SECOND, chain, committed, derive,
     endings::{coordinator, record},
-    noise, play, voters,
+    noise, play,
+    stripes::locate,
+    voters,
 };
 
 /// Holds back a node's totals, carries, halos and stored bytes while the flag is set. It looks at
@@ -65,6 +68,64 @@ fn a_job_commits_although_its_totals_take_a_quarter_of_an_hour() {
         let (_, ended) = committed(client, job.clone()).await;
         assert_eq!(ended.fence, job.fence, "one coordinator saw it through");
         assert!(ended.ended_ms.unwrap() - ended.submitted_ms > 890_000);
+    });
+}
+
+#[test]
+fn a_job_fails_after_an_hour_in_which_no_node_has_worked() {
+    let mut setup = Setup { nodes: 5, ..Setup::new(0) };
+    setup.settings.brick_bytes = Some(2048);
+    let (cluster, is_busy) = laborious_in_periods(setup, 1000 * SECOND);
+    let client = &Client::new(&cluster, Rng::with_seed(1));
+    cluster.run(async {
+        repaired(client).await;
+        let (source, _) = committed(client, client.upload("a", noise(2)).await).await;
+        is_busy.store(true, Relaxed);
+        let job = client.derive(&source, &chain(), "b").await.unwrap();
+        cluster.sleep(3900 * SECOND).await;
+        let state = record(&cluster, job.id).await.state;
+        let JobState::Failed { error, .. } = state else { panic!("{state:?}") };
+        assert!(error.message.contains("no brick for an hour"), "{error}");
+    });
+}
+
+#[test]
+fn a_drain_waits_for_a_job_that_has_the_node_as_a_substitute() {
+    let mut setup = Setup { nodes: 12, dead_after: 600 * SECOND, ..Setup::new(0) };
+    setup.settings.brick_bytes = Some(1 << 20);
+    let (cluster, is_busy) = laborious_in_periods(setup, SECOND);
+    play(&cluster, async |client, source| {
+        let replicas = locate(&cluster, &source).await.placement.replicas(0);
+        let replicas = Vec::from_iter(replicas.iter().map(|it| cluster.node_at(&it.addr)));
+        cluster.machines[replicas[0]].crash();
+        client.entry.set(Some(replicas[1]));
+        // The same replicas get the same substitute in each job.
+        let cells = derive(client, &source, &chain()).await.0.cells;
+        let located =
+            cluster.ask(replicas[1], async move |it| it.catalog().locate(cells, None).await);
+        let holders = located.await.unwrap().placement.replicas(0);
+        let mut holders = holders.iter().map(|it| cluster.node_at(&it.addr));
+        let substitute = holders.find(|node| !replicas.contains(node)).unwrap();
+        client.remove("b", true).await;
+
+        is_busy.store(true, Relaxed);
+        let job = client.derive(&source, &json!([{"op": "abs"}]), "b").await.unwrap();
+        cluster.sleep(3 * SECOND).await;
+        assert!(client.set_desired_state(substitute, DesiredState::Drain).await);
+        let status = async || {
+            let status = cluster.ask(replicas[1], async |it| it.catalog().status().await).await;
+            let mut nodes = status.unwrap().nodes.into_iter();
+            let own = nodes.find(|it| cluster.node_at(&it.peer.addr) == substitute).unwrap();
+            (own.phase, own.waits_for_jobs)
+        };
+        assert_eq!(status().await.0, Phase::Draining);
+        cluster.sleep(8 * SECOND).await;
+        assert_eq!(status().await, (Phase::Draining, vec![job.id]));
+        is_busy.store(false, Relaxed);
+        cluster.boot(replicas[0]);
+        committed(client, job).await;
+        settled(client).await;
+        assert_eq!(status().await, (Phase::Drained, Vec::new()));
     });
 }
 

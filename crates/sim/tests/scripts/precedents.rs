@@ -75,13 +75,26 @@ async fn votes_of(cluster: &Cluster, version: &Version, node: usize) -> u64 {
 
 /// The tiles that a version's keepers must compute, given the copies of an earlier one.
 async fn new_to_keepers(cluster: &Cluster, earlier: &Version, version: &Version) -> u64 {
-    let (before, now) = (locate(cluster, earlier).await, locate(cluster, version).await);
+    new_beside(cluster, &[&locate(cluster, earlier).await], version, |has| has[0]).await
+}
+
+/// The same, if whether a keeper `has_copy` follows from which of several placements give it one.
+async fn new_beside(
+    cluster: &Cluster,
+    earlier: &[&Located],
+    version: &Version,
+    has_copy: impl Fn(&[bool]) -> bool,
+) -> u64 {
+    let (before, now) = (earlier[0], locate(cluster, version).await);
     let mut shards = Vec::new();
     for stripe in
         now.stripes.iter().filter(|it| before.stripes.iter().all(|old| old.members != it.members))
     {
         for keeper in stripe.parities().map(|it| nodes_of(cluster, &now, it)[0]) {
-            let is_new = |&&shard: &&u32| !nodes_of(cluster, &before, shard).contains(&keeper);
+            let is_new = |&&shard: &&u32| {
+                let has = earlier.iter().map(|it| nodes_of(cluster, it, shard).contains(&keeper));
+                !has_copy(&Vec::from_iter(has))
+            };
             shards.extend(stripe.members.iter().filter(is_new));
         }
     }
@@ -241,21 +254,30 @@ fn a_resubmit_finds_the_stripes_of_a_cancelled_job_although_a_drain_has_begun() 
 
 #[test]
 fn a_dissolved_stripe_is_folded_afresh_while_its_holders_link() {
-    let cluster = striping();
-    play(&cluster, async |client, _| {
-        let source = archive(client).await;
-        let culprit = spoil_once(&cluster, "parity", 3);
-        let (first, _) = derive(client, &source, &cumsum()).await;
-        assert!(culprit().is_some());
-        // The count below takes the copies to be where they were when the second job ran.
-        settled(client).await;
-        let (second, job, tiles) = counted(client, &source, &cumsum()).await;
-        assert_eq!(job.stats.counts["chunks_reused"], second.schema.chunk_count());
-        let kept = locate(&cluster, &first).await.stripes.len();
-        let stripes = locate(&cluster, &second).await.stripes;
-        assert_eq!(stripes.len(), kept + 1);
-        assert_eq!(tiles, new_to_keepers(&cluster, &first, &second).await);
-    });
+    for races_with_moves in [true, false] {
+        let cluster = striping();
+        play(&cluster, async |client, _| {
+            let source = archive(client).await;
+            let culprit = spoil_once(&cluster, "parity", 3);
+            let (first, _) = derive(client, &source, &cumsum()).await;
+            assert!(culprit().is_some());
+            if !races_with_moves {
+                settled(client).await;
+            }
+            let before = locate(&cluster, &first).await;
+            let (second, job, tiles) = counted(client, &source, &cumsum()).await;
+            assert_eq!(job.stats.counts["chunks_reused"], second.schema.chunk_count());
+            let kept = locate(&cluster, &first).await.stripes.len();
+            let stripes = locate(&cluster, &second).await.stripes;
+            assert_eq!(stripes.len(), kept + 1);
+            // Only a copy that came or went while the job ran may count either way.
+            let ends = [&before, &locate(&cluster, &first).await];
+            let least = new_beside(&cluster, &ends, &second, |has| has[0] || has[1]).await;
+            let most = new_beside(&cluster, &ends, &second, |has| has[0] && has[1]).await;
+            assert!((least..=most).contains(&tiles), "{tiles} is not in {least}..={most}");
+            assert!(races_with_moves || least == most);
+        });
+    }
 }
 
 #[test]

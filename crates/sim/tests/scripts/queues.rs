@@ -106,8 +106,13 @@ fn jobs_that_quiet_coordinators_start_unasked_starve_no_waiting_job() {
         };
         let three_at_once = async {
             cluster.sleep(SECOND / 2 * NODES as u32).await;
-            let last = join_all([0; 3].map(&submit)).await.pop().unwrap();
-            assert!(progress(&cluster, &last).await.place > 0);
+            let mut last = join_all([0; 3].map(&submit)).await.pop().unwrap();
+            // The leader may have had room at that moment.
+            let mut further = 0..3;
+            while progress(&cluster, &last).await.place == 0 {
+                further.next().expect("some job must wait");
+                last = submit(0).await;
+            }
             committed(client, last).await;
             has_ended.set(true);
         };

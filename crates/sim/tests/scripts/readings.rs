@@ -1,6 +1,7 @@
 //! How many times a job reads its source.
 
 use std::{
+    collections::BTreeSet,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -13,6 +14,7 @@ use halocline_engine::{Sharing, Striping};
 use halocline_platform::sim::{DiskFaults, Machine};
 use halocline_reference::Array;
 use halocline_sim::{Cluster, Setup};
+use parking_lot::Mutex;
 use serde_json::{Value, json};
 
 use crate::{
@@ -158,25 +160,36 @@ fn a_scan_that_keeps_its_readings_outlives_two_nodes() {
 
 #[test]
 fn a_total_that_is_asked_of_every_replica_is_still_found_once_by_each() {
-    let (cluster, is_busy) = laborious_in_periods(Setup::new(0), 10 * SECOND);
-    let found = Arc::new(AtomicUsize::new(0));
-    for machine in &cluster.machines {
-        let found = found.clone();
-        machine.on_computed(move |what, bytes| {
-            found.fetch_add(if what == "total" { bytes.len() } else { 0 }, Relaxed);
+    for seed in 0..6 {
+        let (cluster, is_busy) = laborious_in_periods(Setup::new(seed), 10 * SECOND);
+        // Who has found each total, which is known by its bytes.
+        let found = Arc::new(Mutex::new(Vec::new()));
+        for (node, machine) in cluster.machines.iter().enumerate() {
+            let found = found.clone();
+            machine.on_computed(move |what, bytes| {
+                found.lock().extend((what == "total").then(|| (node, bytes.to_vec())));
+            });
+        }
+        play(&cluster, async |client, source| {
+            let max = json!({"op": "max", "dims": ["time"]});
+            derive(client, &source, &json!([max])).await;
+            let found_calmly = std::mem::take(&mut *found.lock());
+
+            // No cell is negative, so these steps have the same totals under other keys.
+            is_busy.store(true, Relaxed);
+            let job = client.derive(&source, &json!([{"op": "abs"}, max]), "b").await.unwrap();
+            cluster.sleep(25 * SECOND).await;
+            is_busy.store(false, Relaxed);
+            let (_, ended) = committed(client, job).await;
+            assert!(ended.stats.counts["hedges"] > 0 && !found_calmly.is_empty());
+
+            let found = found.lock();
+            let distinct = BTreeSet::from_iter(found.iter());
+            assert_eq!(distinct.len(), found.len(), "seed {seed}: a node found a total twice");
+            assert!(found_calmly.iter().all(|it| distinct.contains(it)), "seed {seed}");
+            // A witness that is this late may have a spare asked in its place, which is a hedge.
+            let by_spares = found.len() - found_calmly.len();
+            assert!(by_spares as u64 <= ended.stats.counts["hedges"], "seed {seed}");
         });
     }
-    play(&cluster, async |client, source| {
-        derive(client, &source, &json!([{"op": "min", "dims": ["time"]}])).await;
-        let found_calmly = found.swap(0, Relaxed);
-
-        is_busy.store(true, Relaxed);
-        let max = json!([{"op": "max", "dims": ["time"]}]);
-        let job = client.derive(&source, &max, "b").await.unwrap();
-        cluster.sleep(25 * SECOND).await;
-        is_busy.store(false, Relaxed);
-        let (_, ended) = committed(client, job).await;
-        assert!(ended.stats.counts["hedges"] > 0 && found_calmly > 0);
-        assert_eq!(found.load(Relaxed), found_calmly);
-    });
 }

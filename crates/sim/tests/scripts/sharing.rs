@@ -20,7 +20,7 @@ use halocline_platform::{
 use halocline_reference::Array;
 use halocline_sim::{Client, Cluster, SHARING_SEEDS, Setup, run, run_flawed, suspects};
 use parking_lot::Mutex;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::{
     committed, cumsum, derive, messages::Tap, miscalculation::spoil_once, on_reached, play,
@@ -50,7 +50,11 @@ async fn upload_as(client: &Client<'_>, shape: [u64; 2], chunks: [u64; 2]) -> Ve
 
 /// Runs a job in which nobody may be outvoted, and says how many times it read its source.
 async fn readings(client: &Client<'_>, source: &Version) -> f64 {
-    let (_, job) = derive(client, source, &json!([{"op": "abs"}])).await;
+    readings_by(client, source, &json!([{"op": "abs"}])).await
+}
+
+async fn readings_by(client: &Client<'_>, source: &Version, steps: &Value) -> f64 {
+    let (_, job) = derive(client, source, steps).await;
     assert_eq!(job.stats.counts["disagreements"], 0);
     assert!(suspects(client).await.is_empty());
     job.stats.counts["bytes_read"] as f64 / SOURCE_BYTES as f64
@@ -135,14 +139,15 @@ fn the_stretches_of_a_brick_may_be_cut_off_at_every_point() {
     });
     play(&cluster, async |client, _| {
         let source = upload_as(client, [64, 8192], [64, 8192]).await;
-        for whole in 0.. {
+        // A voter whose disk is free reads for itself, so a job may send too few to meet its cut.
+        let (mut whole, mut misses) = (0, 0);
+        while whole < 3 || misses == 0 {
             cut.left.store(whole, Relaxed);
-            let (_, job) = derive(client, &source, &json!([{"op": "add", "other": whole}])).await;
-            assert_eq!(job.stats.counts["disagreements"], 0);
-            if cut.left.load(Relaxed) >= 0 {
-                assert!(whole >= 3, "only {whole} stretches were sent");
-                break;
-            }
+            let steps = json!([{"op": "add", "other": 100 * whole + misses}]);
+            assert_eq!(derive(client, &source, &steps).await.1.stats.counts["disagreements"], 0);
+            let was_cut = cut.left.load(Relaxed) < 0;
+            (whole, misses) = if was_cut { (whole + 1, 0) } else { (whole, misses + 1) };
+            assert!(misses < 20, "only {whole} stretches were sent");
         }
     });
 }
@@ -196,18 +201,23 @@ fn a_reader_or_a_referee_may_be_lost_at_any_step() {
         let cluster = Cluster::new(slow_disks(Sharing::Always));
         play(&cluster, async |client, _| {
             let (source, count) = (upload(client).await, Arc::new(AtomicUsize::new(0)));
-            // Claims are few, and how few is a matter of timing.
-            let nth = if fatal == "stretch.claimed" { 5 } else { 20 };
             let sent_since = Arc::new(AtomicUsize::new(0));
             let (net, counter, sent) = (cluster.net.clone(), count.clone(), sent_since.clone());
             on_reached(&cluster, move |machine, step| {
-                if step == fatal && counter.fetch_add(1, Relaxed) == nth {
+                if step == fatal && counter.fetch_add(1, Relaxed) == 20 {
                     lose(&net, machine);
-                } else if step == "stretch.before_send" && counter.load(Relaxed) > nth {
+                } else if step == "stretch.before_send" && counter.load(Relaxed) > 20 {
                     sent.fetch_add(1, Relaxed);
                 }
             });
             assert!(readings(client, &source).await < 2.0);
+            // Claims are few, so the fatal one may come only in a later job.
+            for other in
+                (0..10).take_while(|_| fatal == "stretch.claimed" && count.load(Relaxed) <= 20)
+            {
+                let steps = json!([{"op": "add", "other": other}]);
+                assert!(readings_by(client, &source, &steps).await < 2.0);
+            }
             assert!(sent_since.load(Relaxed) > 20, "the others go on sharing");
             cluster.net.heal();
             for (node, machine) in cluster.machines.iter().enumerate() {

@@ -16,6 +16,9 @@ use crate::{
     wire::{Report, ShardTask, TaskState},
 };
 
+/// The lost nodes that an error lists.
+const MOST_NAMED: usize = 12;
+
 /// How long an attempt goes on without progress.
 #[derive(Clone, Copy)]
 pub struct Patience {
@@ -24,6 +27,8 @@ pub struct Patience {
     /// While some node is [`Verdict::Silent`], whatever the others are doing. They may be waiting
     /// for it, and it has no assignment.
     pub for_silence: Duration,
+    /// Whether the job has had a setback since its last progress.
+    pub has_had_setback: bool,
 }
 
 /// An attempt that has ended with some shards unfinished.
@@ -47,6 +52,10 @@ pub enum Prospect {
     Deadly,
     /// Only lost nodes can have one of an upload's parts, so it does not matter how the others fare.
     PartLost,
+    /// No node can give some of the cells that it reads.
+    InputLost,
+    /// Tasks are under way, but no node has done any work for an hour.
+    Hung,
     /// Nothing in the stage gives hope.
     Failed,
 }
@@ -68,6 +77,8 @@ pub struct Headway {
     /// How often each node has restarted since the last progress.
     restarts: BTreeMap<NodeId, u32>,
     progressed: Instant,
+    /// The last time that there was progress, or that a node with no failed task moved any cells.
+    worked: Instant,
     /// The last time that there was progress, or that some node was on its first try at a shard.
     hoped: Instant,
 }
@@ -81,12 +92,20 @@ struct Effort {
     /// Its headway and the bytes that it has written, and when either last changed.
     activity: (u64, u64),
     stirred: Option<Instant>,
+    /// The bytes that it has read, decoded, computed or written.
+    bytes: u64,
+    /// Whether any of its tasks has failed since the last progress. Its retries repeat their work.
+    has_failed: bool,
 }
 
 impl Headway {
     pub fn new(patience: Patience, now: Instant) -> Self {
         let (nodes, shards, restarts) = Default::default();
-        Self { patience, nodes, shards, restarts, progressed: now, hoped: now }
+        Self { patience, nodes, shards, restarts, progressed: now, worked: now, hoped: now }
+    }
+
+    pub fn renew_hope(&mut self, now: Instant) {
+        self.hoped = now;
     }
 
     pub fn note(&mut self, node: NodeId, report: &Report, has_restarted: bool, now: Instant) {
@@ -96,7 +115,16 @@ impl Headway {
             (effort.activity, effort.stirred) = (activity, Some(now));
         }
         effort.bricks_done = report.bricks_done;
+        let moved = [Counter::BytesRead, Counter::BytesDecoded, Counter::BytesWritten];
+        let bytes = moved.iter().map(|&it| report.counts.get(it)).sum::<u64>();
+        let bytes = bytes + report.load.cores.bytes;
+        effort.has_failed |=
+            report.tasks.values().any(|it| matches!(it.1, TaskState::Failed { .. }));
+        if std::mem::replace(&mut effort.bytes, bytes) != bytes && !effort.has_failed {
+            self.worked = now;
+        }
         if report.headway > effort.best {
+            (effort.has_failed, self.worked) = (false, now);
             (effort.best, self.progressed, self.hoped) = (report.headway, now, now);
             self.restarts.clear();
             for (&index, &count) in &report.shard_headway {
@@ -137,6 +165,10 @@ impl Tally<'_> {
         self.open_shards().flat_map(|shard| self.live(shard)).map(|(_, task)| task)
     }
 
+    pub(super) fn has_had_setback(&self) -> bool {
+        self.headway.patience.has_had_setback
+    }
+
     pub(super) fn note_first_tries(&mut self) {
         if self.open_tasks().any(|task| task.is_working() && task.failure.is_none()) {
             self.headway.hoped = self.now;
@@ -144,7 +176,10 @@ impl Tally<'_> {
     }
 
     pub(super) fn allows_retries(&self) -> bool {
-        self.now - self.headway.hoped <= self.headway.patience.for_retries
+        let Headway { patience: Patience { for_retries, .. }, hoped, .. } = self.headway;
+        // Lost nodes have had their time to return while the first tries ran.
+        let has_waited = self.losses.as_ref().is_some_and(|it| self.now - it.1 > for_retries);
+        self.now - hoped <= if has_waited { timeouts::SALVAGE_STUCK } else { for_retries }
     }
 
     /// Fails if this attempt is over.
@@ -152,11 +187,14 @@ impl Tally<'_> {
         if self.open.is_empty() {
             return Ok(());
         }
-        self.check_restarts()?;
+        self.check_restarts(|_| false)?;
         self.open_shards().try_for_each(|shard| self.check_parts(shard))?;
-        let Headway { patience, progressed, hoped, .. } = self.headway;
+        let Headway { patience, progressed, worked, hoped, .. } = self.headway;
         // A retry may need as long as a first try, so those that are under way are left to end.
         if self.open_tasks().any(Task::is_working) {
+            if self.now - worked > timeouts::STAGE_HUNG {
+                return Err(self.stuck(self.cause(), Prospect::Hung));
+            }
             let is_long = |since: Instant| self.now - since.max(progressed) > patience.for_silence;
             let is_over = self.roll.times_of(Verdict::Silent).any(is_long)
                 || self.now - progressed > timeouts::STAGE_HUNG;
@@ -165,6 +203,8 @@ impl Tally<'_> {
         if self.allows_retries() {
             return Ok(());
         }
+        self.check_restarts(|node| !self.answers(node))?;
+        self.check_losses()?;
         let is_made_but_failing = |shard: &Shard| {
             let is_made = shard.ballot.voters().any(|voter| self.answers(voter));
             is_made && self.live(shard).any(|(_, task)| task.has_failed())
@@ -174,10 +214,19 @@ impl Tally<'_> {
         Err(self.stuck(self.cause(), if may_mend { Prospect::Mending } else { Prospect::Failed }))
     }
 
+    /// Fails if some of the stage's inputs are lost.
+    pub fn check_losses(&self) -> Result<(), Halt> {
+        match self.losses {
+            Some(_) => Err(self.stuck(self.cause(), Prospect::InputLost)),
+            None => Ok(()),
+        }
+    }
+
     /// A power cut or a rolling restart stops each node once, and only two keep stopping through
     /// faults of their own.
-    fn check_restarts(&self) -> Result<(), Halt> {
-        let victims = self.headway.restarts.iter().filter(|(_, count)| **count > 1);
+    fn check_restarts(&self, has_stopped_again: impl Fn(NodeId) -> bool) -> Result<(), Halt> {
+        let restarts = self.headway.restarts.iter();
+        let victims = restarts.filter(|&(&node, &count)| count > 1 || has_stopped_again(node));
         let victims = Vec::from_iter(victims.map(|(&node, _)| &*self.roll.peer(node).addr));
         if victims.len() < QUORUM {
             return Ok(());
@@ -225,7 +274,10 @@ impl Tally<'_> {
             Vec::from_iter(absent.map(|source| source.addr.clone()))
         };
         // A replica that has only just been given a lost shard answers, and has nothing.
-        if let Some(replicas) = self.open_shards().map(absent).find(|it| it.len() >= self.copies) {
+        let lost = self.losses.iter().flat_map(|(losses, _)| &losses.nodes);
+        let lost = Vec::from_iter(lost.take(MOST_NAMED).map(|node| node.addr.clone()));
+        let mut absences = self.open_shards().map(absent).chain([lost]);
+        if let Some(replicas) = absences.find(|it| it.len() >= self.copies) {
             let replicas = replicas.join(", ");
             return error!(
                 Unavailable,
@@ -237,7 +289,7 @@ impl Tally<'_> {
         match errors.min_by_key(|error| error.kind != ErrorKind::Full) {
             Some(error) => error.clone(),
             None if self.open_tasks().any(Task::is_working) => {
-                error!(Unavailable, "the nodes have finished no brick for hours; see their logs")
+                error!(Unavailable, "the nodes have finished no brick for an hour; see their logs")
             }
             None => {
                 error!(Unavailable, "too few nodes are answering to keep {} copies", self.copies)

@@ -41,7 +41,7 @@ pub use self::{
     receipts::Finished,
     speeds::most_sick,
 };
-use super::{roll::Roll, shards::ShardPlan};
+use super::{losses::Losses, roll::Roll, shards::ShardPlan};
 use crate::{
     crosscheck::vote::{Ballot, Decision, QUORUM},
     timeouts,
@@ -126,6 +126,10 @@ pub struct Tally<'a> {
     loans: BTreeMap<NodeId, u64>,
     /// The nodes that have found the job's cells to be invalid. That is a result like any other.
     refusers: BTreeSet<NodeId>,
+    /// Those of them that had that from no other node.
+    pub own_refusers: BTreeSet<NodeId>,
+    /// The inputs that are lost, and since when some have been.
+    losses: Option<(Losses, Instant)>,
     headway: Headway,
     pub speeds: Speeds,
     started: Instant,
@@ -161,6 +165,8 @@ impl<'a> Tally<'a> {
             burdens: BTreeMap::new(),
             loans: BTreeMap::new(),
             refusers: BTreeSet::new(),
+            own_refusers: BTreeSet::new(),
+            losses: None,
             headway: Headway::new(patience, now),
             speeds: Speeds::new(plans.values().any(|plan| plan.stripe.is_some()), now),
             started: now,
@@ -284,6 +290,7 @@ impl<'a> Tally<'a> {
                         (task.failure, task.since) = (Some((error.clone(), Vec::new())), now);
                     }
                     self.refusers.insert(node);
+                    self.own_refusers.extend((!report.was_refused).then_some(node));
                     if self.refusers.len() >= self.copies.min(QUORUM) {
                         refusal = Some(error.clone());
                     }
@@ -327,6 +334,14 @@ impl<'a> Tally<'a> {
             self.count_receipts(index);
             // Any other holder of the shard may have another place in its stripe.
             self.review_stripe(index);
+        }
+    }
+
+    pub fn note_losses(&mut self, losses: Losses, now: Instant) {
+        let since = self.losses.take().map_or(now, |(_, since)| since);
+        self.losses = (!losses.shards.is_empty()).then_some((losses, since));
+        if self.losses.is_none() && since < now {
+            self.headway.renew_hope(now);
         }
     }
 
@@ -378,6 +393,7 @@ impl<'a> Tally<'a> {
     /// What the workers are told. A lost node is not slow, and may be quick once it returns.
     pub fn outlook(&self) -> Outlook {
         let mut outlook = Outlook { unkept: self.unkept.clone(), ..self.speeds.outlook() };
+        outlook.lost.extend(self.losses.iter().flat_map(|(losses, _)| &losses.shards));
         outlook.slow.retain(|&node| !self.roll.verdict(node).is_lost());
         outlook
     }

@@ -179,12 +179,22 @@ impl Tally<'_> {
             || shard.tasks.keys().any(|node| self.refusers.contains(node))
             || shard.has_lost_stripe() && self.hopeful(shard).next().is_some() && down() < QUORUM
             || self.has_keepers_outlived_holder(shard)
-            || self.live(shard).any(|(node, task)| task.is_working() && self.is_replaced(node))
+            || self.is_only_slow(shard)
             || matches!(shard.plan.task, ShardTask::Gather(_))
                 && shard.tasks.values().any(|task| task.failure.is_some())
             || shard.plan.task == ShardTask::Generate
                 && self.hopeful(shard).next().is_none()
                 && down() < MOST_VICTIMS
+    }
+
+    /// Whether a node is late with a shard, and nothing suggests that the shard stops its nodes.
+    /// One that it has stopped looks late as it comes back, and the leader still misses it.
+    fn is_only_slow(&self, shard: &Shard) -> bool {
+        let has_stopped = |node: &&NodeId| self.roll.has_stopped(**node) || !self.is_heard(**node);
+        let is_late =
+            |node| self.is_replaced(node) && (self.is_heard(node) || !self.has_had_setback());
+        self.live(shard).any(|(node, task)| task.is_working() && is_late(node))
+            && shard.tasks.keys().filter(has_stopped).count() < QUORUM
     }
 
     /// The members that may be given a shard, whether or not they have its source.

@@ -37,7 +37,8 @@ fn tally(start: Instant) -> Tally<'static> {
         heirs: Vec::new(),
         kept_on: Vec::new(),
     };
-    let patience = Patience { for_retries: STAGE_STUCK, for_silence: STAGE_STUCK };
+    let patience =
+        Patience { for_retries: STAGE_STUCK, for_silence: STAGE_STUCK, has_had_setback: false };
     let roll = Box::leak(Box::new(Roll::new(1)));
     Tally::new(roll, 3, members(&[]), Suspects::new(), [(0, plan)].into(), patience, start)
 }
@@ -228,7 +229,7 @@ fn retries_go_on_for_new_bricks_and_not_for_bytes_written() {
 fn first_tries_are_not_awaited_for_ever_and_only_briefly_beside_a_silent_node() {
     let mut tally = tally(Instant::now());
     assert_eq!(tally.end(STAGE_HUNG), None);
-    assert_eq!(tally.end(2 * STAGE_HUNG), Some(Prospect::Busy));
+    assert_eq!(tally.end(2 * STAGE_HUNG), Some(Prospect::Hung));
 
     let mut tally = self::tally(Instant::now());
     tally.lose(NodeId(2));

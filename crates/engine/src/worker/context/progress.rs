@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use halocline_core::{BrickId, Error, Region};
+use halocline_core::{BrickId, Error, ErrorKind, Region};
 use halocline_platform::{Activity, DiskLoad, DiskMeter, Lap, Stopwatch};
 use halocline_store::{Entry, Size, parity::Imprint};
 use parking_lot::Mutex;
@@ -166,6 +166,14 @@ impl RunProgress {
     pub fn note_vote(&self, shard: u32, vote: Outline) {
         self.news.send_if_modified(|news| {
             news.votes.insert(shard, vote);
+            false
+        });
+    }
+
+    /// See [`Report::was_refused`].
+    pub fn note_failed_call(&self, error: &Error) {
+        self.news.send_if_modified(|news| {
+            news.was_refused |= error.kind == ErrorKind::Invalid;
             false
         });
     }

@@ -25,6 +25,7 @@ mod failures;
 mod held_totals;
 mod launch;
 mod local_carries;
+mod losses;
 mod memo;
 mod overflow;
 mod partials;
@@ -42,7 +43,8 @@ mod tree;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use halocline_core::{Action, BrickId, Digest, Operator, Region, Result, error};
+use halocline_core::{Action, BrickId, Digest, Operator, Region, Result, ensure, error};
+use parking_lot::Mutex;
 
 pub use self::{
     answers::AnswerMemo,
@@ -57,6 +59,7 @@ use self::{
     answers::Answers,
     held_totals::HeldTotals,
     local_carries::LocalCarries,
+    losses::Losses,
     overflow::Overflow,
     queue::BrickQueue,
     reductions::ReduceOperator,
@@ -75,7 +78,7 @@ use super::{
 use crate::{
     crosscheck::{CrossCheck, Role},
     local::Reservation,
-    wire::{GetHalo, GetPartial, HaloReply, HaloTimes, PackedPartial, Subject, Term},
+    wire::{GetHalo, GetPartial, HaloReply, HaloTimes, LostShards, PackedPartial, Subject, Term},
 };
 
 /// One run's exchange.
@@ -87,6 +90,7 @@ pub struct Exchange {
     crosscheck: CrossCheck,
     answers: Answers,
     failures: failures::Failures,
+    losses: Mutex<Option<Arc<Losses>>>,
     overflow: Overflow,
     tables: Tables,
     local_carries: Option<LocalCarries>,
@@ -121,6 +125,7 @@ impl Exchange {
             tables,
             local_carries,
             failures: Default::default(),
+            losses: Mutex::default(),
             overflow: Overflow::new(context.clone()),
             totals: StoredTotals::new(reuse.clone()),
             context,
@@ -131,6 +136,23 @@ impl Exchange {
         }
     }
 
+    /// Takes the coordinator's word on which shards are lost.
+    pub fn note_lost(&self, shards: &LostShards) {
+        let mut losses = self.losses.lock();
+        losses.take_if(|known| known.shards != *shards);
+        if !shards.is_empty() {
+            losses.get_or_insert_with(|| Losses::new(self.plan.clone(), shards.clone()).into());
+        }
+    }
+
+    async fn ensure_not_lost(&self, brick: BrickId, goals: &[usize]) -> Result<()> {
+        let Some(losses) = self.losses.lock().clone() else { return Ok(()) };
+        let goals = goals.to_vec();
+        let finding = self.context.compute_for_exchange(move || losses.prevent(brick, &goals));
+        ensure!(!Box::pin(finding).await, Unavailable, "no live node has some of the job's cells");
+        Ok(())
+    }
+
     /// Waits for all that a pass over a brick needs, if it is to make the operators `goals`.
     pub async fn inputs(
         self: &Arc<Self>,
@@ -138,6 +160,7 @@ impl Exchange {
         goals: &[usize],
         halos: HaloFetch,
     ) -> Result<BrickInputs> {
+        self.ensure_not_lost(brick, goals).await?;
         let supply = |operator: usize| async move {
             let cells = self.plan.cells_made(operator, brick)?;
             let supplied = self.supply(operator, brick, &cells, halos).await?;

@@ -361,7 +361,7 @@ pub async fn ask_for_halo(
     let max_wait = plan.max_wait(operator, timeouts::SLOW_SUMMARY);
     let (nodes, grace) = (context.routes.replicas(brick), || context.progress.standstill());
     let asking = local.peers.any_with_grace(nodes, &call, max_wait, grace, account);
-    let (reply, counts) = asking.await?;
+    let (reply, counts) = asking.await.inspect_err(|it| context.progress.note_failed_call(it))?;
     account.merge(&counts);
     account.add(Counter::MostRounds, 1);
     local.platform.host.reached("halo.received");

@@ -131,7 +131,8 @@ impl<'a> ColumnTree<'a> {
         let mut retries = 1..nodes.len();
         loop {
             let asking = peers.any_with_grace(nodes.clone(), &call, max_wait, grace, account);
-            let (packed, counts) = asking.await?;
+            let (packed, counts) =
+                asking.await.inspect_err(|it| context.progress.note_failed_call(it))?;
             account.merge(&counts);
             if is_outline {
                 return Ok(packed.outline());

@@ -71,6 +71,37 @@ fn a_commit_cites_no_shard_that_was_lost_while_the_job_waited_for_another() {
 }
 
 #[test]
+fn a_commit_cites_no_node_that_fell_silent_just_before_the_last_shard_was_finished() {
+    let cluster = Cluster::new(Setup::new(0));
+    play(&cluster, async |client, source| {
+        let voters = voters(&cluster).await;
+        let slow = (0..7).filter(|node| !voters[..4].contains(node));
+        let (slow, victim) = (Vec::from_iter(slow.map(|it| &cluster.machines[it])), voters[1]);
+        for &machine in &slow {
+            let own = machine.clone();
+            machine.on_reached(move |it| {
+                _ = (it == "brick.before_sync").then(|| own.set_stalled(true))
+            });
+        }
+        client.entry.set(Some(voters[0]));
+        let job = client.derive(&source, &json!([{"op": "abs"}]), "b").await.unwrap();
+        cluster.sleep(SECOND).await;
+        cluster.pause(victim, true);
+        cluster.sleep(SECOND / 5).await;
+        for machine in slow {
+            machine.on_reached(|_| {});
+            machine.set_stalled(false);
+        }
+        let cells = committed(client, job).await.0.cells;
+        let located =
+            cluster.ask(voters[0], async move |it| it.catalog().locate(cells, None).await);
+        let placement = located.await.unwrap().placement;
+        assert!(placement.nodes().iter().all(|it| cluster.node_at(&it.addr) != victim));
+        cluster.pause(victim, false);
+    });
+}
+
+#[test]
 fn a_loss_that_is_found_while_the_commit_is_on_its_way_is_not_forgotten() {
     let cluster = Cluster::new(Setup::new(0));
     play(&cluster, async |client, _| {
