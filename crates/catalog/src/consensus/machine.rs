@@ -124,13 +124,14 @@ impl Machine {
 
     async fn save(&self, meta: Meta, state: Bytes) -> io::Result<()> {
         format::adopt(&self.mark, &self.platform.workers).await?;
-        let mut saved = self.saved.lock().await;
+        let mut saved = self.saved.clone().lock_owned().await;
         // A snapshot that took long to build must not replace a newer one from the leader.
         if meta.last_log_id >= saved.position {
             let disk = self.platform.disk.clone();
             let now = OnDisk { position: meta.last_log_id, bytes: state.len() as u64 };
-            self.platform.workers.io(move || Saved { meta, state }.save(&*disk)).await?;
-            *saved = now;
+            // The lock goes with the write, which goes on if this call is cancelled.
+            let save = move || Saved { meta, state }.save(&*disk).map(|()| *saved = now);
+            self.platform.workers.io(save).await?;
         }
         Ok(())
     }

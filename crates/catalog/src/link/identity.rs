@@ -28,14 +28,10 @@ pub(crate) struct Identity {
 }
 
 impl Identity {
-    pub async fn save(self, platform: &Platform, format: u32) -> Result<()> {
-        let disk = platform.disk.clone();
-        let save = move || {
-            files::save(&*disk, IDENTITY, format, &self)?;
-            keep_spare(&*disk);
-            Ok(())
-        };
-        platform.workers.io(save).await
+    pub(super) fn save(&self, disk: &dyn Disk, format: u32) -> io::Result<()> {
+        files::save(disk, IDENTITY, format, self)?;
+        keep_spare(disk);
+        Ok(())
     }
 }
 
@@ -57,13 +53,6 @@ pub(crate) struct Memory {
     /// The generation when this was saved. Catalog format 1 has it only here.
     #[serde(default)]
     pub(super) generation: u64,
-}
-
-impl Memory {
-    pub async fn save(self, platform: &Platform, format: u32) -> Result<()> {
-        let disk = platform.disk.clone();
-        Ok(platform.workers.io(move || files::save(&*disk, MEMORY, format, &self)).await?)
-    }
 }
 
 /// Whether a node's folder is known to be sealed. `read` gives the file at a path within it.

@@ -9,10 +9,14 @@ mod moves;
 mod proxy;
 mod relays;
 mod route;
+mod saving;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::atomic::{AtomicU64, AtomicUsize},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize},
+    },
 };
 
 use bytes::Bytes;
@@ -54,7 +58,8 @@ pub(crate) struct Link {
     /// The largest size of the cluster that any greeting has reported since this node last got the
     /// list of members.
     reported_nodes: AtomicUsize,
-    saved: tokio::sync::Mutex<(Standing, Memory)>,
+    /// What the two files hold.
+    saved: Arc<tokio::sync::Mutex<(Standing, Memory)>>,
     /// Whether this node has a log, or is to have one.
     pub seated: watch::Sender<bool>,
     /// Why this node cannot join or vote, for the errors that callers see.
@@ -117,7 +122,7 @@ impl Link {
             whereabouts: Mutex::default(),
             seated_colleagues: Mutex::default(),
             has_moved,
-            saved: (standing, memory.clone()).into(),
+            saved: Arc::new((standing, memory.clone()).into()),
             memory: Mutex::new(memory),
             reported_nodes: AtomicUsize::new(0),
             seated: watch::Sender::default(),
@@ -146,9 +151,7 @@ impl Link {
     /// Makes this node part of a cluster, for good.
     pub async fn join(&self, cluster: Cluster) -> Result<()> {
         self.adopt_format().await?;
-        let identity =
-            Identity { node: self.me.id, cluster: Some(cluster), standing: self.standing() };
-        identity.save(&self.platform, self.format()).await?;
+        self.save_identity(self.turn_to_save().await, Some(cluster), self.standing()).await?;
         self.spend_permit().await;
         self.cluster.set(cluster).expect("a node joins once");
         self.clear_trouble();
@@ -227,44 +230,6 @@ impl Link {
         self.hear_generation(position.map_or(0, |it| generation_of(it.leader_id.term)));
         let memory = &mut *self.memory.lock();
         (memory.seen, memory.leap) = (position.max(memory.seen), leap.max(memory.leap));
-    }
-
-    /// Saves this node's standing and memory, unless they are just as they were last saved.
-    pub async fn save_memory(&self) -> Result<()> {
-        self.save_standing().await?;
-        let (standing, saved) = &mut *self.saved.lock().await;
-        let memory = Memory { generation: standing.generation, ..self.memory.lock().clone() };
-        if self.cluster.initialized() && memory != *saved {
-            memory.clone().save(&self.platform, self.format()).await?;
-            *saved = memory;
-        }
-        Ok(())
-    }
-
-    /// Writes both files again as they were last saved.
-    pub async fn rewrite_files(&self) -> Result<()> {
-        let (standing, memory) = &*self.saved.lock().await;
-        let Some(&cluster) = self.cluster.get() else { return Ok(()) };
-        let (node, standing) = (self.me.id, standing.clone());
-        Identity { node, cluster: Some(cluster), standing }
-            .save(&self.platform, self.format())
-            .await?;
-        memory.clone().save(&self.platform, self.format()).await
-    }
-
-    pub async fn save_standing(&self) -> Result<()> {
-        let (saved, _) = &mut *self.saved.lock().await;
-        let (cluster, standing) = (self.cluster.get().copied(), self.standing());
-        if cluster.is_some() && standing != *saved {
-            // Only a leader of this release can have made a seal, and no earlier format holds one.
-            if standing.seal().is_some() {
-                self.adopt_format().await?;
-            }
-            let identity = Identity { node: self.me.id, cluster, standing: standing.clone() };
-            identity.save(&self.platform, self.format()).await?;
-            *saved = standing;
-        }
-        Ok(())
     }
 
     /// Calls one node, which answers only if it is the one meant. There is no deadline.
