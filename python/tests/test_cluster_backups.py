@@ -331,3 +331,15 @@ def test_a_backup_of_format_1_is_restored_and_built_on_and_a_later_format_is_ref
         assert [record(site, name) for name in ["heat", "new", "sst"]] == before
         (tmp_path / "vault" / "halocline-backup").write_text("Halocline backup, format 3\n")
         assert "have format 3" in refusal(site, "restore-backup", url)
+
+
+def test_a_later_backup_mends_the_packs_that_a_backup_of_format_1_has_lost(tmp_path: Path) -> None:
+    with tarfile.open(STORED / "format-1.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    url, (first,) = f"file://{tmp_path}/vault", tmp_path.glob("vault/backups/*.finished")
+    with site_at(tmp_path, "lab") as site:
+        site.cluster.run("restore-backup", url)
+        shutil.rmtree(tmp_path / "vault" / "packs")
+        refusal(site, "restore-backup", url, "--check")
+        site.cluster.run("backup", url)
+        site.cluster.run("restore-backup", url, "--check", "--backup", first.stem)

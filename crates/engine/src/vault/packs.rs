@@ -99,11 +99,24 @@ impl Vault {
         self.replace(self.path_of(pack), file).await
     }
 
+    /// A pack's file, and its path. One of format 1 that has gone is written again under its name of
+    /// format 2.
+    async fn read_pack_file(&self, pack: &Pack) -> Result<(String, Bytes)> {
+        let newer = pack.file.is_none().then(|| Pack::new(pack.dtype, pack.tiles.clone()));
+        for name in [Some(pack), newer.as_ref()].into_iter().flatten() {
+            let path = self.path_of(name);
+            let reading = self.bound(pack.plain_bytes(), self.depot.read(path.clone(), FILE_BYTES));
+            if let Some(file) = reading.await? {
+                return Ok((path, file));
+            }
+        }
+        Err(self.missing(&self.path_of(pack)))
+    }
+
     /// Reads a pack's tiles, and checks on a core that each decodes to the cells that it should.
     pub async fn read_pack(&self, pack: &Pack, share: Share) -> Result<Vec<EncodedCells>> {
-        let (path, dtype, pack) = (self.path_of(pack), pack.dtype, pack.clone());
-        let file = self.bound(pack.plain_bytes(), self.depot.read(path.clone(), FILE_BYTES));
-        let file = file.await?.ok_or_else(|| self.missing(&path))?;
+        let (path, file) = self.read_pack_file(pack).await?;
+        let (dtype, pack) = (pack.dtype, pack.clone());
         let decode = move || {
             let (tiles, mut cells) = (pack.split(file)?, Buffer::default());
             let wrong =
