@@ -103,3 +103,14 @@ def test_writes_to_a_striped_output_give_it_copies(lab: halocline.Client) -> Non
     patched = lab.put("patched", CELLS[-2:], region={"time": slice(0, 2)})
     np.testing.assert_array_equal(patched.compute(), np.concatenate([CELLS[-2:], CELLS[2:]]))
     assert longer.protection == patched.protection == "copies"
+
+
+def test_reruns_after_an_append_keep_their_parity(lab: halocline.Client) -> None:
+    lab.put("nightly", CELLS[:31], chunks={"time": 8, "lat": 16, "lon": 32})
+    chain = [("nightly", "first"), ("first", "second")]
+    for source, output in chain:
+        lab[source].cumsum("lat").submit(output, protect="parity").result()
+    lab.put("nightly", CELLS[31:], append_dim="time")
+    reruns = [lab[source].cumsum("lat").submit(output).result() for source, output in chain]
+    assert [it.protection for it in reruns] == ["parity", "parity"]
+    np.testing.assert_array_equal(reruns[1].compute(), CELLS.cumsum("lat").cumsum("lat"))

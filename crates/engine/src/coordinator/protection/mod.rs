@@ -4,7 +4,7 @@ mod rule;
 mod survey;
 
 use halocline_catalog::{Overwrite, Precedent, Submission};
-use halocline_core::{Protect, Result, Stage, Stripe, ensure, error};
+use halocline_core::{Protect, Region, Result, Stage, Stripe, ensure, error};
 
 use self::rule::Demand;
 use super::{arrays::Arrays, stripes::LEAST_NODES};
@@ -46,18 +46,18 @@ impl Choice {
         spec: &Spec,
         arrays: &Arrays,
     ) -> Self {
-        let demand = Demand::of(spec, arrays);
-        if let Some(why) = demand.reason_for_copies() {
-            return Self::Copies(why.into());
-        }
         // A change of form would write again what a rerun could share.
         if job.reuse
-            && job.input.reads_edited_version()
             && let Ok(previous) = local.catalog.open(&job.output, None).await
             && previous.layout == job.layout
+            && (job.input.reads_edited_version() || has_grown(&previous.schema.region, job))
         {
             let why = "a rerun keeps the protection of the version that it replaces".into();
             return if previous.striped_bytes > 0 { Self::Parity(why) } else { Self::Copies(why) };
+        }
+        let demand = Demand::of(spec, arrays);
+        if let Some(why) = demand.reason_for_copies() {
+            return Self::Copies(why.into());
         }
         if job.reuse
             && !precedent.stripes.is_empty()
@@ -84,6 +84,12 @@ impl Choice {
             ),
         }
     }
+}
+
+/// Whether a job's output is longer than `before`, as it is anywhere in a chain of jobs after an append.
+fn has_grown(before: &Region, job: &Submission) -> bool {
+    let after = &job.program.output.region;
+    after != before && after.intersect(before).as_ref() == Some(before)
 }
 
 /// Refuses a job that asks for parity and cannot have it, or that would only convert an archive.
