@@ -44,11 +44,11 @@ impl Spill {
 
     pub(crate) async fn on(platform: Platform) -> Result<Self> {
         let path = format!("{SPOOL_FOLDER}/{:x}", platform.host.random());
-        let disk = platform.disk.clone();
+        let Platform { disk, discards, .. } = platform.clone();
         let file = on_disk(&platform, move || {
             disk.create_dir(SPOOL_FOLDER)?;
             let file = disk.open(&path, Access::Write)?;
-            disk.remove_file(&path)?;
+            discards.remove(&*disk, path);
             Ok(file)
         });
         Ok(Self { file: Some(file.await?), platform, pieces: VecDeque::new(), end: 0 })

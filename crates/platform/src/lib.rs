@@ -8,6 +8,7 @@
 //! [`Priority`] decide when the work gets a core, the disk and the network.
 
 mod account;
+mod discards;
 mod disk;
 mod disks;
 mod inflow;
@@ -24,6 +25,7 @@ mod workers;
 use std::{sync::Arc, time::Duration};
 
 pub use account::Account;
+pub use discards::Discards;
 pub use disk::{Access, DIRECT_ALIGN, Disk, DiskState, File, Space, Stat, Stray};
 pub use disks::{
     CATALOG_FOLDER, DRAFT_PREFIX, SHARDS_FOLDER,
@@ -85,6 +87,8 @@ pub struct Platform {
     pub host: Arc<dyn Host>,
     /// Its folders, as one.
     pub disk: Arc<dyn Disk>,
+    /// The temporary files in them that are yet to go.
+    pub discards: Discards,
     /// Times the calls to those folders.
     pub disk_meter: DiskMeter,
     /// The other nodes.

@@ -249,18 +249,19 @@ async fn a_full_disk_is_joined_by_another() {
     assert_eq!(Vec::from_iter(faults), [None, None]);
 }
 
-/// An open bug: a spool or a file of totals then stays until its node restarts.
 #[tokio::test]
-#[should_panic(expected = "it has stayed")]
 async fn a_file_goes_although_its_disk_failed_for_a_moment_as_it_was_removed() {
-    let machine = Machine::new(&Net::new(0), "a:1").with_drives(2, Arbiter::NONE);
-    let disk = machine.boot().disk;
-    disk.create_dir("spool").unwrap();
-    put(&*disk, "spool/lot", b"cells");
-    machine.drives().iter().for_each(|drive| drive.set_broken(true));
-    disk.remove_file("spool/lot").unwrap_err();
-    machine.drives().iter().for_each(|drive| drive.set_broken(false));
-    // Each pass of the garbage collector begins so.
-    disk.list("shards").unwrap();
-    assert!(disk.list("spool").unwrap().is_empty(), "it has stayed");
+    for (drives, broken) in [(1, 0), (2, 0), (2, 1)] {
+        let machine = Machine::new(&Net::new(0), "a:1").with_drives(drives, Arbiter::NONE);
+        let Platform { disk, discards, .. } = machine.boot();
+        let paths = Vec::from_iter((0..8).map(|lot| format!("spool/{lot}")));
+        disk.create_dir("spool").unwrap();
+        paths.iter().for_each(|path| put(&*disk, path, b"cells"));
+        machine.drives()[broken].set_broken(true);
+        paths.into_iter().for_each(|path| discards.remove(&*disk, path));
+        machine.drives()[broken].set_broken(false);
+        assert!(!disk.list("spool").unwrap().is_empty());
+        discards.retry(&*disk);
+        assert!(disk.list("spool").unwrap().is_empty(), "it has stayed");
+    }
 }

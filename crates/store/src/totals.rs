@@ -12,7 +12,7 @@ use std::{
 };
 
 use halocline_core::{Counter, Digest, JobId, Result};
-use halocline_platform::{Access, Account, Disk};
+use halocline_platform::{Access, Account, Discards, Disk};
 use parking_lot::Mutex;
 
 use crate::record::{FileKind, STAMP_BYTES, v1::TotalHeader};
@@ -98,14 +98,14 @@ impl Totals {
     }
 
     /// Deletes the totals of the jobs that are not wanted.
-    pub fn retain(&self, wanted: impl Fn(JobId) -> bool) {
+    pub fn retain(&self, discards: &Discards, wanted: impl Fn(JobId) -> bool) {
         let mut index = self.index.lock();
         let unwanted: Vec<_> = index.ends.extract_if(.., |&job, _| !wanted(job)).collect();
         if !unwanted.is_empty() {
             index.records.retain(|&(_, job), _| wanted(job));
         }
         drop(index);
-        unwanted.into_iter().for_each(|(job, _)| drop(self.disk.remove_file(&path(job))));
+        unwanted.into_iter().for_each(|(job, _)| discards.remove(&*self.disk, path(job)));
     }
 }
 

@@ -259,7 +259,7 @@ async fn totals_are_found_after_a_restart_and_a_damaged_one_is_a_miss() {
     let totals = Totals::open(machine.boot().disk).unwrap();
     let found = [1, 2, 3].map(|n| totals.get(Digest([n; 16])));
     assert_eq!(found, [Some(vec![1; 100]), Some(vec![2; 100]), None]);
-    totals.retain(|_| false);
+    totals.retain(&<_>::default(), |_| false);
     assert_eq!((totals.get(Digest([1; 16])), machine.drive().files()), (None, vec![]));
 }
 

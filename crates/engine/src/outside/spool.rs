@@ -98,7 +98,8 @@ impl Spool {
 
 impl Drop for Spool {
     fn drop(&mut self) {
-        let (disk, path) = (self.platform.disk.clone(), std::mem::take(&mut self.path));
-        self.platform.workers.spawn_io(Box::new(move || drop(disk.remove_file(&path))));
+        let (Platform { disk, discards, .. }, path) =
+            (self.platform.clone(), std::mem::take(&mut self.path));
+        self.platform.workers.spawn_io(Box::new(move || discards.remove(&*disk, path)));
     }
 }

@@ -51,6 +51,8 @@ impl Replicator {
     pub(super) async fn list_disk(&self, was_held: BTreeSet<ShardId>) -> Result<DiskListing> {
         let replicator = self.clone();
         let listing = self.local.store.blocking(move |store| {
+            let platform = &replicator.local.platform;
+            platform.discards.retry(&*platform.disk);
             drop(store.shed_rims());
             let present = store.shards()?;
             let (held, loose) = (&present & &was_held, &present - &was_held);
@@ -93,7 +95,7 @@ impl Replicator {
             held.extend(loose.extract_if(.., |shard| listed.contains_key(shard)));
             loose.retain(|shard| !is_live(&shard.stage.job) && !is_reusable(shard));
             let in_versions = jobs_of(&held);
-            replicator.local.totals.retain(|job| {
+            replicator.local.totals.retain(&replicator.local.platform.discards, |job| {
                 let is_needed = is_live(&job) || reusable.contains_key(&job);
                 is_needed || in_versions.contains(&job) || !totals.contains(&job)
             });

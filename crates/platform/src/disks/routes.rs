@@ -64,10 +64,17 @@ impl Disks {
         disk.open(path, access)
     }
 
-    /// Makes a call on every disk. It is enough that one succeeds.
+    /// Makes a call on every disk. It is enough that one succeeds. That one lacks a file hides no
+    /// failure of another.
     fn on_all(&self, call: impl Fn(&dyn Disk) -> io::Result<()> + Sync) -> io::Result<()> {
         let results = each(self.together, &self.in_use(), |(_, disk)| call(&**disk));
-        results.into_iter().reduce(Result::or).unwrap_or_else(|| self.numbered(None).map(drop))
+        let lacks = |result: &io::Result<()>| {
+            result.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::NotFound)
+        };
+        results
+            .into_iter()
+            .min_by_key(|it| (it.is_err(), lacks(it)))
+            .unwrap_or_else(|| self.numbered(None).map(drop))
     }
 }
 

@@ -56,6 +56,7 @@ pub fn platform<E: From<Error>>(
     Ok(Platform {
         disk: disks::join(given, &*host, folders::together, arbiter)?,
         host,
+        discards: <_>::default(),
         disk_meter: workers.meter.clone(),
         network,
         workers,

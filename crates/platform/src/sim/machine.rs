@@ -119,6 +119,7 @@ impl Machine {
         Ok(Platform {
             disk: self.mount(&host, &disk_meter)?,
             host,
+            discards: <_>::default(),
             disk_meter: disk_meter.clone(),
             network: Arc::new(Endpoint { net, addr, life: life.clone(), inflows: Arc::default() }),
             workers: Arc::new(SimWorkers {
