@@ -109,6 +109,15 @@ pub trait Disk: Send + Sync + 'static {
     fn check(&self, _number: usize) -> Vec<String> {
         Vec::new()
     }
+    /// Whether every disk with a current copy of the catalog's folder fails its test, while another passes.
+    fn has_only_old_catalog(&self) -> bool {
+        false
+    }
+    /// If so, has `renew` make the old copy on that disk fit for use, and then uses only that one. Files
+    /// that were open in the folder fail from then on.
+    fn fall_back(&self, _renew: &dyn Fn(&dyn Disk) -> io::Result<()>) -> io::Result<()> {
+        Ok(())
+    }
     /// The shards' folders that are hidden by others of the same names. It does not block.
     fn strays(&self) -> Vec<Stray> {
         Vec::new()

@@ -73,6 +73,25 @@ impl Link {
         Ok(())
     }
 
+    /// See [`Disk::fall_back`]. The old copy gets this node's identity and memory, and no log.
+    pub async fn fall_back(&self) -> Result<()> {
+        let (turn, node) = (self.turn_to_save().await, self.me.id);
+        let identity =
+            Identity { node, cluster: self.cluster.get().copied(), standing: turn.0.clone() };
+        let write = move |disks: &dyn Disk, format, saved: &mut Turn| {
+            disks.fall_back(&|disk| {
+                for name in ["log", "snapshot", MEMORY] {
+                    files::remove(disk, name)?;
+                }
+                identity.save(disk, format)?;
+                // A node can start without its memory.
+                files::save(disk, MEMORY, format, &saved.1).ok();
+                Ok(())
+            })
+        };
+        self.write_in_turn(turn, write).await.map(drop)
+    }
+
     /// Writes both files again as they were last saved.
     pub async fn rewrite_files(&self) -> Result<()> {
         let turn = self.turn_to_save().await;

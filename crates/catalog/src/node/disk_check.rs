@@ -33,8 +33,26 @@ impl LocalNode {
             }
             let trouble = (failures >= FAILURES_IN_A_ROW).then_some(Trouble::DiskFails);
             self.note_fitness(|fitness| fitness.disk = trouble);
+            if trouble.is_some() {
+                self.use_other_disk().await;
+            }
             let period = timeouts::disk_check(self.link.nodes());
             sleep(if result.is_ok() { period } else { timeouts::FASTEST_HEARTBEAT }).await;
+        }
+    }
+
+    /// Goes on with a disk whose copy of the catalog is old, as a full disk's is, if no other works. That
+    /// loses this node's log, so another node must first have committed an entry as the leader.
+    async fn use_other_disk(&self) {
+        let link = &self.link;
+        let (disk, workers) = (link.platform.disk.clone(), &link.platform.workers);
+        if workers.disks() > 1
+            && self.watch_for_stall(workers.io(move || disk.has_only_old_catalog())).await
+            && link.barrier(2 * timeouts::VOTER_MESSAGE).await.is_ok()
+            && link.leader().is_some_and(|leader| leader.peer.id != link.me.id)
+            && self.watch_for_stall(link.fall_back()).await.is_ok()
+        {
+            tracing::warn!("the only disk with this node's catalog has failed, so another is used");
         }
     }
 

@@ -74,6 +74,17 @@ impl Disks {
         Vec::new()
     }
 
+    /// A disk that works, unless any that does has a current copy of the catalog.
+    pub(super) fn fallback(&self) -> Option<Numbered> {
+        let mut sound = self.in_use();
+        sound.retain(|disk| self.test_one(disk).is_ok());
+        let is_needed = !sound.iter().any(|(number, _)| self.mirror.is_current(*number));
+        sound
+            .into_iter()
+            .max_by_key(|(_, disk)| disk.space().map_or(0, |it| it.free))
+            .filter(|_| is_needed)
+    }
+
     fn test_one(&self, (number, disk): &Numbered) -> io::Result<()> {
         test(&**disk)?;
         // A listing is dear, so it is tested only after one has failed.

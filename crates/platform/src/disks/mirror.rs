@@ -97,6 +97,29 @@ impl Mirror {
         self.were_current.contains(&number)
     }
 
+    pub fn is_current(&self, number: usize) -> bool {
+        self.state.lock().current.contains_key(&number)
+    }
+
+    /// See [`Disk::fall_back`].
+    pub fn fall_back(
+        &self,
+        (number, disk): Numbered,
+        renew: &dyn Fn(&dyn Disk) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let mut state = self.state.lock();
+        if !state.current.contains_key(&number) {
+            disk.create_dir(FOLDER)?;
+            disk.sync_dir("")?;
+            renew(&*disk)?;
+            for file in state.open.drain(..).filter_map(|file| file.upgrade()) {
+                file.copies.lock().clear();
+            }
+            state.current = [(number, disk)].into();
+        }
+        Ok(())
+    }
+
     /// Makes a disk's copy current.
     pub fn catch_up(&self, (number, disk): &Numbered) -> io::Result<()> {
         let mut state = self.state.lock();

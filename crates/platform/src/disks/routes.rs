@@ -208,6 +208,14 @@ impl Disk for Disks {
         self.check_one(number)
     }
 
+    fn has_only_old_catalog(&self) -> bool {
+        self.fallback().is_some()
+    }
+
+    fn fall_back(&self, renew: &dyn Fn(&dyn Disk) -> io::Result<()>) -> io::Result<()> {
+        self.fallback().map_or(Ok(()), |disk| self.mirror.fall_back(disk, renew))
+    }
+
     fn strays(&self) -> Vec<Stray> {
         let with_disk = |(name, number, home)| {
             Some(Stray { name, disk: self.numbered(Some(number)).ok()?.1, number, home })

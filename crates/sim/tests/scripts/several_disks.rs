@@ -205,9 +205,8 @@ fn a_disk_that_misses_a_recovery_keeps_the_last_copy_that_had_moved_to_it() {
     });
 }
 
-/// An open bug: the full disk's copy of the catalog is old, and cannot catch up from the failed one.
+/// The full disk's copy of the catalog is old, and cannot catch up from the failed one.
 #[test]
-#[should_panic(expected = "it has not gone on")]
 fn a_node_goes_on_without_a_disk_that_fails_while_its_other_is_full() {
     let cluster = Cluster::new(Setup { disks: 2, nodes: 5, ..Setup::new(0) });
     play(&cluster, async |client, _| {
@@ -220,6 +219,16 @@ fn a_node_goes_on_without_a_disk_that_fails_while_its_other_is_full() {
         cluster.sleep(30 * SECOND).await;
         let vitals = cluster.ask(4, async |engine| engine.vitals().await).await.unwrap();
         assert!(vitals.disks.iter().any(|disk| disk.fault.is_some()), "it has not gone on");
+        let now = status(client).await;
+        assert!(now.nodes.iter().all(|node| node.alive && node.voter), "{now:?}");
+        assert_eq!((now.nodes.len(), now.catalog_losses_tolerable), (5, 2));
+        cluster.machines[4].power_cut();
+        cluster.boot(4);
+        assert_eq!(members(&status(client).await), members(&now));
+        // A disk that could not be read at a start is used again from the next.
         failing.set_broken(false);
+        cluster.machines[4].power_cut();
+        cluster.boot(4);
+        assert_eq!(members(&status(client).await), members(&now));
     });
 }
