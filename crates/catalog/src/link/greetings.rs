@@ -35,7 +35,8 @@ impl Link {
     }
 
     pub fn greeting(&self) -> Greeting {
-        let (standing, leader) = (self.standing(), self.leader());
+        let (standing, leader) =
+            (self.standing(), self.leader().filter(|_| !self.is_orphan.load(Relaxed)));
         let memory = self.memory.lock();
         let mut contacts = memory.voters.clone();
         if contacts.len() < VOTERS {
@@ -54,6 +55,7 @@ impl Link {
             attempt: self.attempt.load(Relaxed),
             cluster: self.cluster.get().copied(),
             founder: self.founder.initialized(),
+            may_found: self.may_found.load(Relaxed),
             registered: self.registered.initialized(),
             seated: *self.seated.borrow(),
             leader,

@@ -15,7 +15,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
-        atomic::{AtomicU64, AtomicUsize},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -73,6 +73,11 @@ pub(crate) struct Link {
     pub rival: watch::Sender<Option<Peer>>,
     /// See [`Greeting::attempt`](crate::wire::Greeting::attempt).
     pub attempt: AtomicU64,
+    /// See [`Greeting::may_found`](crate::wire::Greeting::may_found).
+    pub may_found: AtomicBool,
+    /// Whether this node holds nothing, and has lost the leader of a cluster that it has not seen
+    /// formed. It then offers that cluster to nobody.
+    pub is_orphan: AtomicBool,
     /// The last leap for which this node has refused a message.
     refused_leap: Mutex<Option<Leap>>,
     /// The addresses at which nodes have these keys and another history, each with the reason.
@@ -108,6 +113,8 @@ impl Link {
         let link = Self {
             me: Peer { id: node, addr: config.advertise.clone() },
             attempt: AtomicU64::new(0),
+            may_found: false.into(),
+            is_orphan: false.into(),
             refused_leap: Mutex::default(),
             platform,
             config,
@@ -158,9 +165,15 @@ impl Link {
         Ok(())
     }
 
+    /// Has this node's next start be that of a new one, with its log set aside.
+    pub async fn leave(&self) -> Result<()> {
+        self.save_identity(self.turn_to_save().await, None, Standing::default()).await.map(drop)
+    }
+
     /// Makes sure that this machine founds nothing if it ever starts with an empty folder.
     pub async fn spend_permit(&self) {
         let Some(permit) = self.config.permit.clone() else { return };
+        self.may_found.store(false, Relaxed);
         // A permit that cannot be spent is not accepted either.
         if let Err(error) = self.platform.workers.io(move || permit.spend()).await {
             tracing::warn!("{error}");

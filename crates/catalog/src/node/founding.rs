@@ -4,13 +4,17 @@
 //! have lost its disk. The first seed founds a cluster only when it has an operator's
 //! [`Permit`](crate::Permit), has found `founders` empty nodes, counting itself, and no node that it
 //! can reach knows of a cluster.
+//!
+//! A cluster can never form if its founder loses its disk before it has its voters. Its nodes hold
+//! nothing, and leave it once the first seed has a new permit.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, future::pending, sync::atomic::Ordering::Relaxed};
 
-use halocline_core::{Result, error};
+use halocline_core::{Error, Result, error};
+use halocline_platform::SHARDS_FOLDER;
 use tokio::time::sleep;
 
-use crate::{config::Cluster, node::LocalNode, timeouts};
+use crate::{config::Cluster, lineage::Standing, node::LocalNode, timeouts};
 
 impl LocalNode {
     /// Returns once this node belongs to a cluster, or with the reason why it never will.
@@ -42,6 +46,63 @@ impl LocalNode {
             self.seat.found().await?;
         }
         self.link.join(cluster).await
+    }
+
+    /// Returns only once this node has left a cluster that never formed, with the reason to stop.
+    pub(super) async fn yield_to_founder(&self) -> Error {
+        let link = &self.link;
+        let is_waiting = || link.config.permit.is_some() && self.directives.borrow().is_none();
+        loop {
+            sleep(timeouts::RESTART_GRACE).await;
+            if !is_waiting() {
+                break;
+            }
+            let is_orphan = link.cluster.initialized()
+                && self.holds_nothing().await
+                && link.barrier(2 * timeouts::RESTART_GRACE).await.is_err();
+            link.is_orphan.store(is_orphan, Relaxed);
+            let may_found = link.founder.initialized() && self.check_permit().await.is_ok();
+            link.may_found.store(may_found, Relaxed);
+            if is_orphan
+                && self.hears_of_permit().await
+                && self.holds_nothing().await
+                && is_waiting()
+            {
+                return link.leave().await.err().unwrap_or(error!(
+                    Unavailable,
+                    "this node's cluster never formed, and another is being founded; start it again \
+                     on the same folder"
+                ));
+            }
+        }
+        [&link.may_found, &link.is_orphan].into_iter().for_each(|it| it.store(false, Relaxed));
+        pending().await
+    }
+
+    async fn hears_of_permit(&self) -> bool {
+        let link = &self.link;
+        let seeds = link.greet_anyone(link.config.seeds.iter().cloned().collect()).await;
+        link.may_found.load(Relaxed) || seeds.iter().any(|seed| seed.may_found)
+    }
+
+    /// Whether this node is known to have no shard, and no log of a catalog that has had its voters.
+    async fn holds_nothing(&self) -> bool {
+        let (link, disk) = (&self.link, self.link.platform.disk.clone());
+        let has_no_shard = move || match disk.list(SHARDS_FOLDER) {
+            Ok(shards) => shards.is_empty() && disk.states().iter().all(|it| it.fault.is_none()),
+            Err(cause) => cause.kind() == std::io::ErrorKind::NotFound,
+        };
+        let has_no_catalog = match self.seat.voter() {
+            None => !*link.seated.borrow(),
+            Some(voter) => {
+                let membership = voter.membership();
+                let fewest = membership.get_joint_config().iter().map(BTreeSet::len).min();
+                fewest.unwrap_or(0) < link.config.least_voters()
+            }
+        };
+        has_no_catalog
+            && link.standing() == Standing::default()
+            && link.platform.workers.io(has_no_shard).await
     }
 
     async fn check_permit(&self) -> Result<()> {

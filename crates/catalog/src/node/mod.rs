@@ -198,6 +198,7 @@ impl LocalNode {
         let refusal = tokio::select! {
             biased;
             refusal = self.yield_to_rival() => refusal,
+            refusal = self.yield_to_founder() => refusal,
             Err::<(), Error>(refusal) = run => refusal,
         };
         self.link.report(refusal.clone());

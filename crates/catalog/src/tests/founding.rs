@@ -1,4 +1,10 @@
-use halocline_core::ErrorKind;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use futures::FutureExt;
+use halocline_core::{ErrorKind, Result, ensure};
 use tokio::time::sleep;
 
 use super::rig::{Rig, seconds};
@@ -175,4 +181,69 @@ async fn no_node_begins_afresh_beneath_the_disk_of_the_last_at_its_address() {
     rig.node(0).set_desired_state(addr, crate::DesiredState::Remove).await.unwrap();
     rig.start_all([4]).await;
     rig.healthy().await;
+}
+
+#[derive(Debug)]
+struct Leave(AtomicBool);
+
+impl crate::Permit for Leave {
+    fn check(&self) -> Result<()> {
+        ensure!(self.0.load(Relaxed), Unavailable, "it has no leave");
+        Ok(())
+    }
+
+    fn spend(&self) -> Result<()> {
+        self.0.store(false, Relaxed);
+        Ok(())
+    }
+}
+
+/// Starts again each node that stops in the next two minutes, as systemd does. Gives those nodes.
+async fn supervise(rig: &mut Rig) -> Vec<usize> {
+    let mut restarted = Vec::new();
+    for _ in 0..60 {
+        sleep(seconds(2)).await;
+        for at in rig.running() {
+            if rig.node(at).refused().now_or_never().is_some() {
+                rig.crash(at);
+                rig.start_all([at]).await;
+                restarted.push(at);
+            }
+        }
+    }
+    restarted
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_is_founded_again_if_its_founder_loses_its_disk_at_once() {
+    let (mut rig, leave) = (Rig::new(1, 5), Arc::new(Leave(true.into())));
+    rig.config.permit = Some(leave.clone());
+    rig.start_all(0..5).await;
+    while rig.log_bytes(1).is_none() {
+        sleep(seconds(1) / 1000).await;
+    }
+    rig.erase(0);
+    rig.start_all([0]).await;
+    assert!(supervise(&mut rig).await.is_empty());
+    rig.node(0).status().await.unwrap_err();
+    leave.0.store(true, Relaxed);
+    supervise(&mut rig).await;
+    rig.healthy().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_permit_makes_no_node_leave_a_catalog_or_its_shards() {
+    let (mut rig, leave) = (Rig::new(12, 6), Arc::new(Leave(true.into())));
+    rig.config.permit = Some(leave.clone());
+    rig.start_all(0..6).await;
+    let ranks = rig.by_rank().await;
+    let (voter, holder) = (*ranks[..5].iter().max().unwrap(), ranks[5]);
+    rig.cut_power(0..6);
+    let disk = rig.machines[holder].drive().mount();
+    ["shards", "shards/1.0.0"].into_iter().for_each(|folder| disk.create_dir(folder).unwrap());
+    rig.erase(0);
+    rig.start_all([0, voter, holder]).await;
+    sleep(seconds(5)).await;
+    leave.0.store(true, Relaxed);
+    assert!(supervise(&mut rig).await.is_empty());
 }

@@ -12,7 +12,6 @@ mod formats;
 mod founding;
 mod golden;
 mod losses;
-mod open;
 mod recovery;
 mod relays;
 mod restarts;

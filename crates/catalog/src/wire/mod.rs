@@ -81,6 +81,9 @@ pub(crate) struct Greeting {
     pub cluster: Option<Cluster>,
     /// Whether it is the first of its seeds, and so would found a cluster.
     pub founder: bool,
+    /// Whether it also has an operator's leave to found one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_found: bool,
     /// Whether it has registered since it started.
     pub registered: bool,
     /// Whether it has a copy of the Raft log.

@@ -108,6 +108,7 @@ fn greeting() -> Greeting {
         attempt: 5,
         cluster: Some(Cluster { id: 7, copies: 3 }),
         founder: true,
+        may_found: true,
         registered: true,
         seated: true,
         leader: Some(Leader { term: 2, peer: peer(1) }),
