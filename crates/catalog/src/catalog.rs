@@ -347,7 +347,8 @@ impl Catalog {
     /// Reports that this node has every shard of these replica sets. It becomes `Settled` in each
     /// set whose epoch is still the one given.
     pub async fn filled(&self, sets: Vec<(ReplicaSetId, u64)>) -> Result<()> {
-        self.write(change::Filled { node: self.me().id, sets }).await
+        let silent = self.view().members.silent();
+        self.write(change::Filled { node: self.me().id, sets, silent }).await
     }
 
     /// Reports damage to this node's copy of a shard. The node becomes `Filling` in the shard's

@@ -185,6 +185,9 @@ pub(crate) struct Filled {
     /// Each set, with the epoch that it had when the node listed its shards.
     #[serde(rename = "groups")]
     pub sets: Vec<(ReplicaSetId, u64)>,
+    /// The nodes that it knew to be silent.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub silent: BTreeSet<NodeId>,
 }
 
 impl Write for Filled {
@@ -192,7 +195,7 @@ impl Write for Filled {
 
     fn apply(self, state: &mut State, _: u64) -> Result<()> {
         for (set, epoch) in self.sets {
-            state.filled(self.node, set, epoch);
+            state.filled(self.node, set, epoch, &self.silent);
         }
         Ok(())
     }

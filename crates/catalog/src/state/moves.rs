@@ -218,7 +218,13 @@ impl State {
 
     /// Records that a node has every shard that a set had at this epoch. It does nothing if the
     /// epoch has changed.
-    pub(super) fn filled(&mut self, node: NodeId, id: ReplicaSetId, epoch: u64) {
+    pub(super) fn filled(
+        &mut self,
+        node: NodeId,
+        id: ReplicaSetId,
+        epoch: u64,
+        silent: &BTreeSet<NodeId>,
+    ) {
         let Some(set) = self.sets.get(&id).filter(|set| set.epoch == epoch) else { return };
         match (set.replicas.get(&node), set.leaving) {
             (Some(ReplicaState::Arriving), Some(leaving)) => {
@@ -239,7 +245,19 @@ impl State {
             _ => return,
         }
         self.replica_set_mut(id).damaged.remove(&node);
-        self.review(id);
+        if !self.needs_formers(&self.sets[&id], |node| silent.contains(&node)) {
+            self.review(id);
+        }
+    }
+
+    /// Whether a set's former members must keep their copies, because it or its stripe has a silent member.
+    pub(super) fn needs_formers(
+        &self,
+        set: &ReplicaSetRecord,
+        is_silent: impl Fn(NodeId) -> bool,
+    ) -> bool {
+        set.with(ReplicaState::Former).any(|node| self.incarnation(node).is_some())
+            && self.places(set).flat_map(ReplicaSetRecord::members).any(is_silent)
     }
 
     /// The running jobs whose source has a shard in a replica set.

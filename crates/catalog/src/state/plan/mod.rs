@@ -141,7 +141,9 @@ impl<'a> Planner<'a> {
             };
             if set.with(ReplicaState::Arriving).any(|node| is_unfit(node) || is_harmful(node)) {
                 self.steps.push(Step::Abandon { set: id, epoch: set.epoch });
-            } else if self.state.needs_review(set) {
+            } else if self.state.needs_review(set)
+                && !self.state.needs_formers(set, |node| !self.queues.contains_key(&node))
+            {
                 self.steps.push(Step::Review(id));
             }
         }

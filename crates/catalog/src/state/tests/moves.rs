@@ -195,3 +195,21 @@ fn a_late_copy_of_a_drain_does_not_undo_its_undoing() {
     state.order(3, DesiredState::Stay, &[]).unwrap();
     assert_eq!((kind(state.run(drain)), state.draining().len()), (Some(Conflict), 0));
 }
+
+#[test]
+fn a_moved_member_keeps_its_copy_while_another_member_is_silent() {
+    for has_reader in [false, true] {
+        let (mut state, version) = moving();
+        let reader = has_reader.then(|| state.start(derivation("early", &version, "b")).unwrap());
+        let sets = state.held(4).iter().map(|set| (set.id, set.epoch)).collect();
+        let silent = BTreeSet::from_iter((!has_reader).then_some(NodeId(1)));
+        state.run(change::Filled { node: NodeId(4), sets, silent }).unwrap();
+        if let Some(reader) = reader {
+            committed(state.commit_on(&reader, &[[1, 2, 4]]));
+        }
+        state.repairs(&[1]);
+        assert_eq!(state.replica_states(3), [Former]);
+        state.repairs(&[]);
+        assert_eq!(state.replica_states(3), []);
+    }
+}

@@ -95,7 +95,7 @@ fn a_node_that_returns_to_another_place_keeps_what_it_had() {
     for (set, to) in [(second, 3), (second, 1), (first, 1)] {
         state.take_step(Step::Refill { set, to: NodeId(to) });
     }
-    state.filled(NodeId(1), second, state.sets[&second].epoch);
+    state.filled(NodeId(1), second, state.sets[&second].epoch, &[].into());
     state.repairs(&[]);
     assert_eq!((state.places_of(NodeId(1)), state.shards_on(1)), (vec![second], vec![0, 1]));
     assert_eq!(state.shards_on(2), [1], "nothing goes until every place is settled");

@@ -48,11 +48,13 @@ impl State {
                 let Some(set) = self.sets.get(&id).cloned() else { continue };
                 for node in set.with(ReplicaState::Filling).chain(set.with(ReplicaState::Arriving))
                 {
-                    self.filled(node, id, set.epoch);
+                    self.filled(node, id, set.epoch, &[].into());
                 }
             }
             for (id, set) in self.sets.clone() {
-                set.proving().into_iter().for_each(|node| self.filled(node, id, set.epoch));
+                set.proving()
+                    .into_iter()
+                    .for_each(|node| self.filled(node, id, set.epoch, &[].into()));
             }
             watch(self);
             if self.backlog(&BTreeSet::new()).0.is_clear {

@@ -23,7 +23,7 @@ impl State {
 
     pub(super) fn filling_done(&self, node: u64) -> Change {
         let sets = self.held(node).iter().map(|set| (set.id, set.epoch)).collect();
-        change::Filled { node: NodeId(node), sets }.into()
+        change::Filled { node: NodeId(node), sets, silent: [].into() }.into()
     }
 
     /// One round of the background loop, a minute on, with these nodes silent.

@@ -270,7 +270,7 @@ impl History {
             Step::TakeCopiesBack { set, epoch: 0, keep: one },
             Step::Reinstate { set, epoch: 0, from: one, to: four },
         ]));
-        self.run(change::Filled { node: six, sets: vec![(set, 2)] });
+        self.run(change::Filled { node: six, sets: vec![(set, 2)], silent: [NodeId(99)].into() });
         self.run(change::ChangeReplicas(vec![Step::Move {
             set,
             epoch: 3,

@@ -158,8 +158,10 @@ impl Trial {
                 && self.rng.f64() < chance
             {
                 match self.overtaken.remove(&(node, id)) {
-                    true => self.state.filled(node, id, epoch),
-                    false => self.without_harm((node, id), |state| state.filled(node, id, epoch)),
+                    true => self.state.filled(node, id, epoch, &[].into()),
+                    false => self.without_harm((node, id), |state| {
+                        state.filled(node, id, epoch, &[].into())
+                    }),
                 }
             }
         }
@@ -170,7 +172,9 @@ impl Trial {
         self.state.clock_ms += 60_000;
         for (id, set) in self.state.sets.clone() {
             if let Some(node) = set.proving().filter(|node| !self.silent.contains(node)) {
-                self.without_harm((node, id), |state| state.filled(node, id, set.epoch));
+                self.without_harm((node, id), |state| {
+                    state.filled(node, id, set.epoch, &[].into())
+                });
             }
         }
         let is_full = |node| self.full.contains(&node);
