@@ -65,7 +65,7 @@ impl State {
             Act::Abandon { batch } => {
                 return Ok(self.end_batch(batch, wall_ms).map_or(Acted::Done, Acted::Published));
             }
-            Act::SetTtl { name, ttl } => self.set_ttl(user, &name, ttl)?,
+            Act::SetTtl { name, ttl } => self.set_whole_ttl(user, &name, ttl)?,
             Act::Prune(pruning) => return self.prune(user, &pruning).map(Acted::Pruned),
             Act::HandOver { name, to } => {
                 check_admin(user, "hand a name over")?;

@@ -28,6 +28,18 @@ impl State {
         datasets.filter(move |names| names.iter().any(|it| it == array))
     }
 
+    /// Gives a name a ttl, and if it is a record, all its variables too.
+    pub(super) fn set_whole_ttl(&mut self, user: &User, name: &str, ttl: Ttl) -> Result<()> {
+        let whole = self.datasets_with(name).find(|all| self.rules >= 4 && all[0] == name);
+        let mut arrays = whole.unwrap_or_else(|| vec![name.into()]);
+        arrays.retain(|it| it == name || self.current(it).is_some());
+        for array in &arrays {
+            self.check_owner(user, array)?;
+            self.check_ttl(user, Some(ttl), self.is_under_policy(self.entry(array, None)?))?;
+        }
+        arrays.iter().try_for_each(|array| self.set_ttl(user, array, ttl))
+    }
+
     /// Whether a batch is writing some part of a dataset that this name is part of.
     pub(super) fn is_in_written_dataset(&self, name: &str) -> bool {
         let is_written = |names: Vec<String>| {

@@ -382,3 +382,19 @@ fn a_variable_that_an_administrator_adds_is_the_owners() {
     let append = state.draft_append(2, &BOTH);
     state.issue(append).unwrap();
 }
+
+#[test]
+fn the_ttl_of_a_record_is_that_of_all_its_variables_or_of_none() {
+    let mut state = State::with_sea();
+    let set = |state: &mut State, ttl| state.ask("ann", Act::SetTtl { name: "sea".into(), ttl });
+    let deadlines = |state: &State| ["sea", "sea.u", "sea.v"].map(|it| state.names[it].expires_ms);
+    state.give_an_hour();
+    set(&mut state, Ttl::Never).unwrap();
+    assert_eq!(deadlines(&state), [None; 3]);
+    state.ask("admin", Act::HandOver { name: "sea.v".into(), to: "bob".into() }).unwrap();
+    assert_eq!(kind(set(&mut state, Ttl::Ms(HOUR_MS))), Some(ErrorKind::Denied));
+    assert_eq!(deadlines(&state), [None; 3]);
+    state.ask("bob", Act::Remove { name: "sea.v".into(), purge: false }).unwrap();
+    set(&mut state, Ttl::Ms(HOUR_MS)).unwrap();
+    assert_eq!(deadlines(&state), [Some(HOUR_MS), Some(HOUR_MS), None]);
+}
