@@ -61,6 +61,7 @@ pub async fn import(
         ttl,
         overwrite,
         batch,
+        is_numbered: false,
     };
     let job = order.place(&api, prepared).await?;
     wait.on_new(&api, job).await

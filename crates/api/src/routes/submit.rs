@@ -6,8 +6,8 @@ use axum::{Extension, Json, extract::State, http::HeaderMap};
 use bytes::Bytes;
 use halocline_catalog::{self as catalog, Overwrite, Ttl, User};
 use halocline_core::{
-    DType, Digest, Field, JobId, Labels, Op, Program, Protect, Result, Schema, check_name, ensure,
-    error, is_unnamed, limits, unnamed,
+    DType, Digest, Field, JobId, Labels, Op, Program, Protect, Result, Schema, Step, check_name,
+    ensure, error, is_unnamed, limits, unnamed,
 };
 use halocline_engine::{Request, Reservation, Work};
 use halocline_planner::Calculation;
@@ -40,6 +40,8 @@ pub struct Order {
     pub ttl: Option<Ttl>,
     pub overwrite: Overwrite,
     pub batch: Option<String>,
+    /// Whether it gives the number of each version that it reads, so that no other try would find others.
+    pub is_numbered: bool,
 }
 
 impl Order {
@@ -68,6 +70,7 @@ impl Order {
             ttl,
             overwrite,
             batch,
+            is_numbered,
         } = self;
         check_request_id(&request_id)?;
         check_name(&output)?;
@@ -79,7 +82,7 @@ impl Order {
         let description =
             history::description(api.catalog(), origin, work.sources(), &output).await?;
         let batch = batch.map(|it| super::datasets::batch_of(&user, &it));
-        let pins = Vec::from_iter(work.sources().iter().map(Pin::of));
+        let pins = Vec::from_iter(work.sources().iter().filter(|_| !is_numbered).map(Pin::of));
         let request = Request {
             batch,
             request_id: request_id.clone(),
@@ -217,6 +220,8 @@ pub async fn submit(
     } = submit;
     let ttl = ttl_if_given(ttl)?;
     output.as_deref().map(check_output).transpose()?;
+    let is_loose = |it: &Step| matches!(it, Step::Open { version: None, .. });
+    let is_numbered = version.is_some() && !steps.iter().any(is_loose);
     let prepared =
         derived(&api, &user, Plan { source, version, steps }, json, output.is_some(), &mut room)
             .await;
@@ -233,6 +238,7 @@ pub async fn submit(
         ttl,
         overwrite,
         batch,
+        is_numbered,
     };
     let job = order.place(&api, prepared).await?;
     drop(room);
@@ -268,6 +274,7 @@ pub async fn generate(
         ttl,
         overwrite,
         batch: None,
+        is_numbered: false,
     };
     let job = order.place(&api, prepared).await?;
     drop(room);
@@ -330,6 +337,7 @@ pub async fn resubmit(
         ttl,
         overwrite,
         batch: None,
+        is_numbered: true,
     };
     let job = order.place(&api, prepared).await?;
     drop(room);
