@@ -114,3 +114,11 @@ def test_reruns_after_an_append_keep_their_parity(lab: halocline.Client) -> None
     reruns = [lab[source].cumsum("lat").submit(output).result() for source, output in chain]
     assert [it.protection for it in reruns] == ["parity", "parity"]
     np.testing.assert_array_equal(reruns[1].compute(), CELLS.cumsum("lat").cumsum("lat"))
+
+
+def test_parity_that_reruns_share_is_charged_once(lab: halocline.Client) -> None:
+    charges = []
+    for _ in range(3):
+        lab["sst"].cumsum("lat").cumsum("lon").submit("rerun", protect="parity").result()
+        charges += [it["bytes"] for it in lab.usage_by_array() if it["name"] == "rerun"]
+    assert charges == [charges[0]] * 3

@@ -10,7 +10,7 @@ use futures::{future::try_join, task::AtomicWaker};
 use halocline_core::{BrickId, DType, Digest, Result, ShardId, Tiling};
 use halocline_platform::Account;
 use halocline_store::{
-    Buffer, Contents, Draft, Entry, Key, Packer,
+    Buffer, Contents, Draft, Entry, Key, Packer, Size,
     parity::{Attestation, Folder, Imprint, StoredForm},
 };
 use parking_lot::Mutex;
@@ -31,7 +31,7 @@ struct Shared {
 /// A row that is whole and synced.
 pub struct WrittenRow {
     pub entry: Entry,
-    pub bytes: u64,
+    pub size: Size,
     pub attestation: Attestation,
 }
 
@@ -63,7 +63,7 @@ impl LocalNode {
             self.write_holding(memory, shard, key, form, Box::new(row.clone()), account).await
         };
         let ((entry, size, _), fed) = try_join(writing, feed(row.clone())).await?;
-        Ok((WrittenRow { entry, bytes: size.stored, attestation: row.attestation() }, fed))
+        Ok((WrittenRow { entry, size, attestation: row.attestation() }, fed))
     }
 
     /// Finds the imprint of a stored brick.

@@ -62,6 +62,8 @@ pub struct Folded {
     pub shard: u32,
     pub parity: Digest,
     pub stored_bytes: u64,
+    /// The bytes of the rows that were linked from earlier work.
+    pub shared_bytes: u64,
     pub attestation: Attestation,
     /// Of the member, as the keeper encoded it.
     pub imprint: Imprint,

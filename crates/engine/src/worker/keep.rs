@@ -78,13 +78,14 @@ pub async fn keep(
         lanes: bricks.iter().map(|_| Semaphore::new(plan.bricks_at_once())).collect(),
     };
     let (mut rows, mut members) = (Manifest::default(), vec![Findings::default(); bricks.len()]);
-    let (mut stored_bytes, mut attestation) = (0, Attestation::default());
+    let (mut stored_bytes, mut shared_bytes, mut attestation) = (0, 0, Attestation::default());
     let mut reused = Vec::new();
     let making = stream::iter(rows_in_order(|brick| stripe.row_of(brick), &bricks));
     let mut made = making.map(|row| keeper.make(row)).buffered(lanes + ROWS_AHEAD).boxed();
     while let Some((row, bricks)) = made.try_next().await? {
         rows.0.insert(row.entry.key.brick, row.entry);
-        stored_bytes += row.bytes;
+        stored_bytes += row.size.stored;
+        shared_bytes += row.size.shared;
         attestation.add(row.attestation);
         for (place, Made { entry, origin, balance, imprint, .. }) in bricks {
             let member = &mut members[place];
@@ -98,8 +99,15 @@ pub async fn keep(
     context.progress.note_reused_in_rows(reused);
     let (stripe, parity) = (Digest::of_value(stripe), rows.hash());
     let report = |Findings { manifest, balance, imprint }| {
-        let folded =
-            Folded { stripe, shard: shard.index, parity, stored_bytes, attestation, imprint };
+        let folded = Folded {
+            stripe,
+            shard: shard.index,
+            parity,
+            stored_bytes,
+            shared_bytes,
+            attestation,
+            imprint,
+        };
         (Outline { manifest: manifest.hash(), balance }, folded)
     };
     Ok(members.into_iter().map(report).collect())

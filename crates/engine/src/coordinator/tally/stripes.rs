@@ -159,11 +159,12 @@ impl Tally<'_> {
         }
         let first = self.members_of(plan).next()?;
         for (&keeper, index) in keepers.iter().zip(plan.stripe.parities()) {
-            let &Folded { stripe, shard, parity, stored_bytes, attestation, .. } =
+            let &Folded { stripe, shard, parity, stored_bytes, shared_bytes, attestation, .. } =
                 first.folded_by(keeper)?;
             let is_right = (stripe, shard) == (Digest::of_value(&plan.stripe), index)
                 && attestation == first.folded_by(keepers[0])?.attestation;
-            let sealed = Sealed { manifest: parity, stored_bytes, ..Sealed::default() };
+            let sealed =
+                Sealed { manifest: parity, stored_bytes, shared_bytes, ..Sealed::default() };
             places.push(is_right.then_some((keeper, sealed))?);
         }
         let finished = |(node, sealed)| Finished {

@@ -92,7 +92,7 @@ impl Reuse {
         let (entry, from) = found.into_iter().flatten().find(|(entry, _)| entry.key == key)?;
         let placed = self.link_from(StoredBrick { shard: from, entry }, shard, key).await?;
         let attestation = Attestation::from_hashes(&placed.total_hashes)?;
-        Some(WrittenRow { entry, bytes: placed.size.stored, attestation })
+        Some(WrittenRow { entry, size: placed.size, attestation })
     }
 
     /// Opens an earlier brick with the same cache key. None if there is no sound one.
