@@ -166,6 +166,11 @@ impl Catalog {
         self.view().open(read::Open { name: name.into(), number }).await
     }
 
+    /// The numbers of these names' current versions, all at one moment.
+    pub async fn current_numbers(&self, names: Vec<String>) -> Result<Vec<u64>> {
+        self.read(read::CurrentNumbers { names }).await
+    }
+
     /// A version that this node has opened before, without asking the leader. It may have been
     /// removed since. It is still safe to plan a job on it, because a version never changes, and
     /// [`submit`](Self::submit) refuses a job whose source has gone.

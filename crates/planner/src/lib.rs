@@ -22,9 +22,10 @@ mod value;
 use std::sync::Arc;
 
 use halocline_core::{
-    Fold, Formula, Labels, Layout, Operand, Region, Result, Schema, Step, ensure, limits,
+    Attrs, Fold, Formula, Keys, Labels, Layout, Operand, Region, Result, Schema, Step, ensure,
+    limits,
 };
-use halocline_formats::Sense;
+use halocline_formats::{LaterMeanings, Sense};
 pub use lower::coord_hash;
 pub use stages::Explained;
 pub use text::describe;
@@ -68,14 +69,16 @@ impl Calculation {
 /// Checks the steps, and orders only the work that their result needs. They start from the first
 /// source, and may open the others. The cluster keeps `copies` of each brick.
 pub fn plan(sources: &[Source], steps: &[Step], copies: u32) -> Result<Calculation> {
-    plan_while(sources, steps, copies, &|| true)
+    plan_while(sources, steps, copies, None, &|| true)
 }
 
-/// As [`plan`], but it gives up between two steps once nobody wants the result.
+/// As [`plan`], for a job that writes to `output`. It gives up between two steps once nobody wants
+/// the result.
 pub fn plan_while(
     sources: &[Source],
     steps: &[Step],
     copies: u32,
+    output: Option<&str>,
     is_wanted: &dyn Fn() -> bool,
 ) -> Result<Calculation> {
     check_size(steps, sources.len())?;
@@ -84,18 +87,33 @@ pub fn plan_while(
     let (graph, result) = lower::lower(sources, steps, is_wanted)?;
     let grid = result.stored("be the result of a job")?;
     let (formulas, steps) = stages::write(graph, &result, sources, copies)?;
+    let replaced =
+        sources.iter().filter(|it| Some(&*it.name) == output).max_by_key(|it| it.version);
     let is_shared = match sources.get(grid) {
         Some(source) if has_labels && result.schema.dims == source.schema.dims => {
-            result.labels.is(&labels::Described::stored(source, &result.schema)?)
+            replaced.is_none_or(|it| guards(it, &result.schema) == guards(source, &result.schema))
+                && result.labels.is(&labels::Described::stored(source, &result.schema)?)
         }
         _ => !has_labels,
     };
     let mut labels = (!is_shared).then(|| result.labels.written());
-    // An output that replaces the first source needs its keys, even if a step drops the attributes.
-    if let (Some(own), Some((first, _))) = (&mut labels, &sources[0].labels) {
-        own.attrs.extend(first.attrs.get(Labels::KEYS).map(|it| (Labels::KEYS.into(), it.clone())));
+    if let Some(Labels { attrs, .. }) = &mut labels {
+        attrs.retain(|name, _| ![Labels::KEYS, Labels::LATER_MEANINGS].contains(&&**name));
+        attrs.extend(replaced.iter().flat_map(|it| guards(it, &result.schema)));
     }
     Ok(Calculation { formulas, output: result.schema, labels, steps })
+}
+
+/// The records that guard a source's appends, which an output needs if it replaces that source.
+fn guards(source: &Source, output: &Schema) -> Attrs {
+    let mut records = Attrs::new();
+    let Some((labels, _)) = &source.labels else { return records };
+    Keys::read(&labels.attrs).write(&mut records);
+    // On other dimensions, its cells may be in another projection.
+    if source.schema.dims.iter().all(|dim| output.axis(dim).is_ok()) {
+        LaterMeanings::read(&labels.attrs).only_mappings().write(&mut records);
+    }
+    records
 }
 
 /// Refuses a plan with too many steps or sources, which a caller can do before it opens them.

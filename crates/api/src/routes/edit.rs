@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use halocline_catalog::Version;
 use halocline_core::{
-    Attrs, Digest, ErrorKind, Key, Keys, Labels, Region, Result, Schema, ensure, error, limits,
+    Attrs, Digest, ErrorKind, Key, Keys, Labels, Region, Result, Schema, Step, ensure, error,
+    limits,
 };
 use halocline_engine::{Edit, Work};
 use halocline_formats::{Appended, ExportedGrid, Labelled, LaterMeanings, Meaning};
@@ -45,11 +46,16 @@ pub async fn base(api: &Api, name: &str) -> Result<(Version, Arc<Labels>)> {
 /// What a version remembers of its sources without showing it.
 pub fn records(version: &Version, stored: &Labels) -> Result<Attrs> {
     // A job's output shares its source's stored labels, and is another variable.
-    let Origin::Derive { source, .. } = present::origin(&version.description)? else {
+    let Origin::Derive { source, steps, .. } = present::origin(&version.description)? else {
         return Ok(halocline_formats::records(&stored.attrs));
     };
-    // But one that replaces its source takes the same appends, so it keeps the keys that guard them.
+    let opens_it = |it: &Step| matches!(it, Step::Open { source, .. } if *source == version.name);
+    if source != version.name && !steps.iter().any(opens_it) {
+        return Ok(Attrs::new());
+    }
+    // But one that replaces a source takes the same appends, so it keeps what guards them.
     let (mut keys, mut records) = (Keys::read(&stored.attrs), Attrs::new());
+    LaterMeanings::read(&stored.attrs).only_mappings().write(&mut records);
     keys.0.retain(|dim, key| {
         let is_kept = |name: &String| {
             stored
@@ -58,7 +64,7 @@ pub fn records(version: &Version, stored: &Labels) -> Result<Attrs> {
                 .any(|it| it.name == *name && (it.dims.is_empty() || it.dims.contains(dim)))
         };
         let guards = key.is_given && !key.labels.is_empty() && version.schema.axis(dim).is_ok();
-        source == version.name && guards && key.labels.iter().all(is_kept)
+        guards && key.labels.iter().all(is_kept)
     });
     keys.write(&mut records);
     Ok(records)

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use utoipa::IntoParams;
 
-use super::witness::{Pin, Task, hash_as_json};
+use super::witness::{Pin, Task, hash_as_json, resting_on};
 use crate::{
     Api, blocking,
     body::SMALL_BYTES,
@@ -90,12 +90,20 @@ fn asked(plan: &Plan) -> Result<Vec<(&str, Option<u64>)>> {
 ///
 /// It uses versions that this node has seen before if it can, which saves two round trips. One of
 /// them may have gone, which submitting the job finds out.
-pub async fn prepare(api: &Api, user: &str, plan: &Plan, json: Bytes) -> Result<Prepared> {
+pub async fn prepare(
+    api: &Api,
+    user: &str,
+    plan: &Plan,
+    json: Bytes,
+    output: Option<&str>,
+) -> Result<Prepared> {
     let _turn = api.room.unconfirmed.take(user).await;
     let confirmed = async |opened: Vec<Version>| {
         let pins = opened.iter().map(Pin::of).collect();
-        let task = Task::Plan { user: user.into(), json: json.clone(), pins, detail: None };
-        task.confirm(api, prepare_on(api, &api.room.own, user, plan, opened, false)).await
+        let (json, output) = (json.clone(), output.map(String::from));
+        let task =
+            Task::Plan { user: user.into(), json, output: output.clone(), pins, detail: None };
+        task.confirm(api, prepare_on(api, &api.room.own, user, plan, output, opened, false)).await
     };
     let recall = |&(name, number): &(&str, Option<u64>)| api.catalog().recall(name, number?);
     if let Some(recalled) = asked(plan)?.iter().map(recall).collect() {
@@ -107,13 +115,23 @@ pub async fn prepare(api: &Api, user: &str, plan: &Plan, json: Bytes) -> Result<
     }
     let opened = open(api, plan).await?;
     let pins = Vec::from_iter(opened.iter().map(Pin::of));
-    super::witness::resting_on(api, &pins, confirmed(opened)).await
+    resting_on(api, &pins, confirmed(opened)).await
 }
 
-/// A version for each that is [`asked`] for.
+/// A version for each that is [`asked`] for. Those with no number were all current at one moment.
 async fn open(api: &Api, plan: &Plan) -> Result<Vec<Version>> {
-    let opening = asked(plan)?.into_iter().map(|(name, number)| api.catalog().open(name, number));
-    try_join_all(opening).await
+    let asked = asked(plan)?;
+    // One write can change several names, so their numbers are found together.
+    let loose = Vec::from_iter(asked.iter().filter(|it| it.1.is_none()).map(|it| it.0.to_owned()));
+    let mut pins = Vec::new();
+    if loose.len() > 1 {
+        let numbers = api.catalog().current_numbers(loose.clone()).await?;
+        pins.extend(loose.into_iter().zip(numbers).map(|(name, number)| Pin { name, number }));
+    }
+    let found = |name| pins.iter().find(|pin| pin.name == name).map(|pin| pin.number);
+    let opening =
+        asked.iter().map(|&(name, number)| api.catalog().open(name, number.or(found(name))));
+    resting_on(api, &pins, try_join_all(opening)).await
 }
 
 /// Does a [`Task::Plan`] as a witness.
@@ -121,6 +139,7 @@ pub async fn repeat(
     api: &Api,
     user: &str,
     json: Bytes,
+    output: Option<String>,
     pins: &[Pin],
     detail: Option<Detail>,
 ) -> Result<Digest> {
@@ -139,7 +158,7 @@ pub async fn repeat(
     let opened = try_join_all(pins.iter().map(|pin| pin.open(api))).await?;
     let with_labels = detail.is_some_and(|detail| detail.labels);
     let (prepared, hash) =
-        prepare_on(api, &api.room.witness, user, &plan, opened, with_labels).await?;
+        prepare_on(api, &api.room.witness, user, &plan, output, opened, with_labels).await?;
     match detail {
         None => Ok(hash),
         Some(detail) => Ok(answer(prepared, detail).await?.1),
@@ -153,6 +172,7 @@ async fn prepare_on(
     workspace: &Workspace,
     user: &str,
     plan: &Plan,
+    output: Option<String>,
     opened: Vec<Version>,
     with_labels: bool,
 ) -> Result<(Prepared, Digest)> {
@@ -182,7 +202,9 @@ async fn prepare_on(
     let plan = move || {
         let _turns = turns;
         let calculation =
-            halocline_planner::plan_while(&sources, &steps, copies, &|| !caller.is_closed())?;
+            halocline_planner::plan_while(&sources, &steps, copies, output.as_deref(), &|| {
+                !caller.is_closed()
+            })?;
         let Calculation { formulas, output, labels, .. } = &calculation;
         let hash = Digest::of_value(&(hash_as_json(&steps), formulas, output, labels));
         Ok((Prepared { versions, steps, calculation, room, sources }, hash))
@@ -297,11 +319,13 @@ pub async fn plan(
     let task = Task::Plan {
         user: user.clone(),
         json,
+        output: None,
         pins: opened.iter().map(Pin::of).collect(),
         detail: Some(detail),
     };
     let own = async {
-        let (prepared, _) = prepare_on(&api, &api.room.own, &user, &plan, opened, labels).await?;
+        let (prepared, _) =
+            prepare_on(&api, &api.room.own, &user, &plan, None, opened, labels).await?;
         answer(prepared, detail).await
     };
     let (planned, _room) = task.confirm(&api, own).await?;

@@ -148,18 +148,18 @@ pub fn new_schema(
     Schema::new(dims, dtype, shape, chunks)
 }
 
-/// `plan` was parsed from `json`. With `is_named` false, the result must be small. The room
+/// `plan` was parsed from `json`. With no `output`, the result must be small. The room
 /// that its labels take is added to `room`.
 async fn derived(
     api: &Api,
     user: &User,
     plan: Plan,
     json: Bytes,
-    is_named: bool,
+    output: Option<&str>,
     room: &mut Reservation,
 ) -> Result<(Origin, Work)> {
-    let prepared = prepare(api, &user.name, &plan, json).await?;
-    if !is_named {
+    let prepared = prepare(api, &user.name, &plan, json, output).await?;
+    if output.is_none() {
         prepared.check_small()?;
     }
     let Prepared { versions, steps, calculation, room: planning, .. } = prepared;
@@ -223,7 +223,7 @@ pub async fn submit(
     let is_loose = |it: &Step| matches!(it, Step::Open { version: None, .. });
     let is_numbered = version.is_some() && !steps.iter().any(is_loose);
     let prepared =
-        derived(&api, &user, Plan { source, version, steps }, json, output.is_some(), &mut room)
+        derived(&api, &user, Plan { source, version, steps }, json, output.as_deref(), &mut room)
             .await;
     let output = output.unwrap_or_else(|| unnamed(&user.name, &request_id));
     let overwrite = Overwrite::asked(overwrite);
@@ -310,7 +310,8 @@ pub async fn resubmit(
         }
         Origin::Derive { source, version, steps, .. } => {
             let plan = Plan { source, version: Some(version), steps };
-            derived(&api, &user, plan, first.description.into(), true, &mut room).await
+            derived(&api, &user, plan, first.description.into(), Some(&first.output), &mut room)
+                .await
         }
         Origin::Generate { seed, field } => {
             generated(&api, first.program.output, field, seed).await

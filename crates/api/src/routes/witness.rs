@@ -40,7 +40,13 @@ pub struct Pin {
 #[derive(Serialize, Deserialize)]
 pub enum Task {
     /// Plans the steps in this JSON. With `detail`, the result is the answer to `POST /v1/plan`.
-    Plan { user: String, json: Bytes, pins: Vec<Pin>, detail: Option<Detail> },
+    Plan {
+        user: String,
+        json: Bytes,
+        output: Option<String>,
+        pins: Vec<Pin>,
+        detail: Option<Detail>,
+    },
     /// Makes the labels of a generated array.
     Generate { schema: Schema, field: Field },
     /// Parses an upload's attributes from their JSON.
@@ -84,8 +90,8 @@ impl Task {
 
     async fn repeat(self, api: &Api) -> Result<Digest> {
         match self {
-            Self::Plan { user, json, pins, detail } => {
-                plans::repeat(api, &user, json, &pins, detail).await
+            Self::Plan { user, json, output, pins, detail } => {
+                plans::repeat(api, &user, json, output, &pins, detail).await
             }
             Self::Generate { schema, field } => Ok(submit::synthetic_labels(schema, field).await.1),
             Self::Attributes(texts) => uploads::repeat(&texts),

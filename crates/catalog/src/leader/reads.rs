@@ -33,6 +33,9 @@ impl Service {
             Query::Open(it) => {
                 reply(it, |it| state.open(&it.name, it.number).map(Version::to_send))
             }
+            Query::CurrentNumbers(it) => reply(it, |it| {
+                it.names.iter().map(|name| Ok(state.open(name, None)?.number)).collect()
+            }),
             Query::List(it) => reply(it, |it| Ok(Listing::first_of(state.list(&it.after)))),
             Query::Versions(it) => {
                 reply(it, |it| Ok(Listing::first_of(state.versions(&it.name, it.after))))

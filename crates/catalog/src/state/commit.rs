@@ -97,6 +97,7 @@ impl State {
         let submission = &self.jobs[&id].submission;
         self.check_owner(&submission.by(), &submission.output)?;
         self.check_unmoved(submission)?;
+        self.check_siblings(submission)?;
         self.check_revival(submission)?;
         self.check_overwrite(submission)?;
         self.check_replacing(submission)?;

@@ -72,6 +72,7 @@ impl State {
         let mut record = onto.and(self.open(name, None).ok());
         for draft in drafts {
             let output = self.check_draft(user, *batch, draft)?;
+            self.check_siblings_of_draft(name, draft)?;
             ensure!(unwritten.remove(output), Invalid, "{output:?} is not due in {name:?}");
             self.check_draft_copies(draft, silent)?;
             if output == name {

@@ -7,7 +7,9 @@ use std::{
     sync::Arc,
 };
 
-use halocline_core::{Digest, JobId, NodeId, Result, StageId, ensure, error, unnamed};
+use halocline_core::{
+    Digest, JobId, NodeId, Result, StageId, dataset::array_name, ensure, error, unnamed,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -36,6 +38,8 @@ pub(super) struct Draft {
     reservation: Reservation,
     /// The members of its sets that were still filling when it reached them, and their incarnations.
     early: BTreeMap<ReplicaSetId, BTreeMap<NodeId, u64>>,
+    /// See [`Submission::newest_read`].
+    sources: BTreeMap<String, u64>,
 }
 
 /// How long a draft stays once it is current.
@@ -48,6 +52,12 @@ enum Life {
 }
 
 impl Submission {
+    /// The highest version that it reads of each name.
+    fn newest_read(&self) -> BTreeMap<String, u64> {
+        let read = BTreeSet::from_iter(self.input.versions().map(|(name, at, _)| (name, at)));
+        read.into_iter().map(|(name, number)| (name.into(), number)).collect()
+    }
+
     /// The name that its commit writes.
     pub(super) fn first_name(&self) -> String {
         match self.batch {
@@ -77,11 +87,21 @@ impl State {
         };
         let (over, reservation) =
             (self.current_number(&output), self.running[&version.cells.job].reservation);
+        let sources = job.newest_read();
         let entry = Entry { charge: entry.charge.saturating_sub(shared), ..entry };
         self.publish(version, entry, Some(self.clock_ms + timeouts::UPLOAD_MS));
         let early = self.filling_members(version.cells);
-        let draft =
-            Draft { batch, output, over, shared, life, is_ttl_asked: is_asked, reservation, early };
+        let draft = Draft {
+            batch,
+            output,
+            over,
+            shared,
+            life,
+            is_ttl_asked: is_asked,
+            reservation,
+            early,
+            sources,
+        };
         self.amend(&version.name, |name| name.draft = Some(Box::new(draft)));
     }
 
@@ -145,6 +165,34 @@ impl State {
     pub(super) fn output_under_policy(&self, name: &str) -> Option<&str> {
         self.output_without_ttl(name)
             .filter(|_| self.entry(name, None).is_ok_and(|it| self.is_under_policy(it)))
+    }
+
+    /// Refuses a job of a batch that read variables of its dataset which have since changed. The write
+    /// would undo that change, even if their cells go to other variables.
+    pub(super) fn check_siblings(&self, job: &Submission) -> Result<()> {
+        let dataset = job.batch.and(job.output.rsplit_once('.'));
+        dataset.map_or(Ok(()), |(dataset, _)| self.check_read(dataset, &job.newest_read()))
+    }
+
+    /// The same for a [checked](Self::check_draft) draft.
+    pub(super) fn check_siblings_of_draft(&self, dataset: &str, name: &str) -> Result<()> {
+        self.check_read(dataset, &self.names[name].draft.as_ref().expect("it was checked").sources)
+    }
+
+    fn check_read(&self, dataset: &str, read: &BTreeMap<String, u64>) -> Result<()> {
+        for (name, &number) in read {
+            let is_listed = |record| {
+                self.variables_of(dataset, record).iter().any(|it| array_name(dataset, it) == *name)
+            };
+            ensure!(
+                self.current_number(name) == Some(number)
+                    || !self.current_number(dataset).is_some_and(is_listed),
+                Conflict,
+                "the write read version {number} of {name:?}, which is no longer the current one; \
+                 open the dataset again, or write to another name"
+            );
+        }
+        Ok(())
     }
 
     pub(super) fn check_still_at(&self, name: &str, number: Option<u64>) -> Result<()> {

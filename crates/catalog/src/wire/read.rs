@@ -135,6 +135,8 @@ reads! {
     /// The versions of the variables that the record with these cells lists.
     Dataset { name: String, number: Option<u64>, cells: StageId, variables: Vec<String> }
         -> crate::DatasetVersions, Linearizable;
+    /// The number of each name's current version.
+    CurrentNumbers { names: Vec<String> } -> Vec<u64>, Linearizable;
 }
 
 /// The smallest aligned block of indices that has some shards. Many reads thus need the same one.

@@ -79,6 +79,11 @@ impl Meaning {
         Self { mappings: Mappings::of(variables), ..self }
     }
 
+    /// Its grid mappings, and nothing else.
+    pub(crate) fn only_mappings(self) -> Self {
+        Self { mappings: self.mappings, ..Self::default() }
+    }
+
     /// Whether both have a `long_name`, and those differ.
     pub fn has_other_title(&self, due: &Self) -> bool {
         both(&self.long_name, &due.long_name).is_some_and(|(own, due)| letters(own) != letters(due))

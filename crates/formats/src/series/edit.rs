@@ -51,6 +51,16 @@ pub struct Appended {
     pub key: Option<Key>,
 }
 
+impl LaterMeanings {
+    /// The part that still guards an array once a job has changed its cells.
+    #[must_use]
+    pub fn only_mappings(&self) -> Self {
+        let (mut kept, none) = (Self::default(), Meaning::default());
+        kept.note_variable(self.of_variable(none.clone()).only_mappings(), &none);
+        kept
+    }
+}
+
 impl<'a> Labelled<'a> {
     /// Refuses new cells that measure something else than the array's do, or at another level or
     /// place. `dim` is the dimension of an append.
