@@ -4,6 +4,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 import halocline
 from conftest import started
@@ -62,3 +63,11 @@ def test_a_very_wide_window_stays_within_the_memory_limit(tmp_path: Path) -> Non
         source = halocline.connect(cluster.dir).generate("a", shape, (3500, 64, 128))
         source.rolling(time=12_000, min_periods=1).mean().submit("b").result(timeout=600)
         assert peak_mib(cluster) <= MEMORY_MIB + PROGRAM_MIB
+
+
+@pytest.mark.xfail(reason="a line is held whole, whatever the limit", strict=True)
+def test_the_longest_line_stays_within_the_memory_limit(tmp_path: Path) -> None:
+    with started(tmp_path / "cluster", "--threads", 1, "--memory", "128MiB") as cluster:
+        source = halocline.connect(cluster.dir).generate("a", {"lat": 4096, "lon": 4096})
+        source.astype("f8").median().submit("b").result(timeout=600)
+        assert peak_mib(cluster) <= 128 + PROGRAM_MIB
