@@ -270,6 +270,11 @@ impl Catalog {
         self.write(change::RecordAttempts { job, fence, attempts }).await
     }
 
+    /// Records whether a job is waiting for its turn, if `fence` is still its fence.
+    pub async fn note_waiting(&self, job: JobId, fence: u64, is_waiting: bool) -> Result<()> {
+        self.write(change::NoteWaiting { job, fence, is_waiting }).await
+    }
+
     /// Where the work of a job is that another has as its [`precedent`](Job::precedent).
     pub async fn precedent(&self, job: JobId) -> Result<Precedent> {
         self.read(read::Precedent { job }).await

@@ -78,7 +78,11 @@ fn handovers(state: &State, liveness: &Liveness) -> Vec<Change> {
         tracing::info!(job = %job.id, %node, "handing a job to a new coordinator");
         let assign = change::Assign { job: job.id, fence: job.fence, node };
         let gave_notice = last.is_some_and(|last| liveness.health(last).is_stopping);
-        Some(if gave_notice { assign.into() } else { change::Rescue(assign).into() })
+        Some(if gave_notice || job.is_waiting {
+            assign.into()
+        } else {
+            change::Rescue(assign).into()
+        })
     };
     orphans.into_iter().filter_map(hand_on).collect()
 }

@@ -238,6 +238,9 @@ pub struct Job {
     /// How much of its budget it has spent without making progress.
     #[serde(default)]
     pub attempts: Attempts,
+    /// Whether it is known to be waiting for its turn. A lost coordinator then costs it no attempt.
+    #[serde(default)]
+    pub is_waiting: bool,
     /// The earlier job whose [`Precedent`](crate::Precedent) it is to follow.
     #[serde(default)]
     pub precedent: Option<JobId>,

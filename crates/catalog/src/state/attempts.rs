@@ -28,6 +28,25 @@ impl Write for RecordAttempts {
     }
 }
 
+/// Sets [`Job::is_waiting`], if the job's fence is still `fence`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct NoteWaiting {
+    pub job: JobId,
+    pub fence: u64,
+    pub is_waiting: bool,
+}
+
+impl Write for NoteWaiting {
+    type Reply = ();
+
+    fn apply(self, state: &mut State, _: u64) -> Result<()> {
+        if state.runs_under(self.job, self.fence) {
+            state.job_mut(self.job).is_waiting = self.is_waiting;
+        }
+        Ok(())
+    }
+}
+
 /// Replaces a coordinator that has gone without notice. If the job cannot afford that, it fails
 /// instead, before any other node has touched it.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -68,6 +68,7 @@ impl State {
             | Change::Damaged(_)
             | Change::Assign(_)
             | Change::Rescue(_)
+            | Change::NoteWaiting(_)
             | Change::RecordAttempts(_)
             | Change::Finish(_)
             | Change::Dispute(_)

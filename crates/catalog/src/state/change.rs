@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{AccessChange, Applied, Retention, State, Step, jobs::Holder};
 pub(crate) use super::{
-    attempts::{RecordAttempts, Rescue},
+    attempts::{NoteWaiting, RecordAttempts, Rescue},
     precedents::SetPrecedent,
     recovery::Recover,
     reservations::Reserve,
@@ -90,6 +90,7 @@ changes! {
     Backup(super::pins::BackupChange),
     SetPrecedent(SetPrecedent),
     Recover(Recover),
+    NoteWaiting(NoteWaiting),
 }
 
 /// Records that a node has started. The reply is the node's new incarnation.

@@ -155,6 +155,7 @@ impl State {
             fence: 1,
             scrutiny: self.scrutiny(),
             attempts: Default::default(),
+            is_waiting: false,
             state: JobState::Running,
             stats: Stats::default(),
         });

@@ -44,6 +44,7 @@ mod tally;
 mod timing;
 mod trials;
 mod turns;
+mod waiting;
 mod watch;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -61,6 +62,7 @@ use self::{
     job::{Ending, JobDriver},
     observers::{JobHandle, Observers},
     turns::{Turns, Usher},
+    waiting::Waiting,
 };
 use crate::{local::LocalNode, timeouts};
 
@@ -110,10 +112,11 @@ impl Coordinator {
         let may_have_quota = !is_upload && !job.submission.is_admin;
         let placement = initial.first_source.as_ref().map(|located| &located.placement);
         let turn = (!is_upload).then(|| self.turns.join(&job, placement));
+        let waiting = Waiting::of(&job);
         let mut driver = JobDriver::new(self.local.clone(), job, initial, observers);
         let driving = async {
             if let Some(turn) = turn {
-                driver.wait_for(turn).await;
+                waiting.record_during(&self.local.catalog, driver.wait_for(turn)).await;
             }
             let running = async {
                 self.local.platform.host.take_up(id)?;

@@ -49,6 +49,26 @@ fn waiting_jobs_are_shown_their_places_and_spend_no_attempts() {
 }
 
 #[test]
+fn a_waiting_job_spends_no_attempt_on_a_lost_coordinator() {
+    let cluster = Cluster::new(Setup { work_delay: SECOND / 2, ..Setup::new(0) });
+    let client = Client::new(&cluster, fastrand::Rng::with_seed(1));
+    cluster.run(async {
+        halocline_sim::repaired(&client).await;
+        let (source, _) = committed(&client, client.upload("a", crate::noise(2)).await).await;
+        let jobs = flood(&client, &source).await;
+        cluster.sleep(6 * SECOND).await;
+        let seen = join_all(jobs.iter().map(|job| progress(&cluster, job))).await;
+        let (last, _) = jobs.iter().zip(seen).max_by_key(|(_, it)| it.place).unwrap();
+        let node = cluster.node_at(&last.coordinator.as_ref().unwrap().addr);
+        cluster.machines[node].crash();
+        cluster.sleep(10 * SECOND).await;
+        let (id, other) = (last.id, (node + 1) % cluster.machines.len());
+        let moved = cluster.ask(other, async move |it| it.catalog().job(id).await).await.unwrap();
+        assert_eq!((moved.fence, moved.attempts.spent, moved.is_waiting), (2, 0, true));
+    });
+}
+
+#[test]
 fn the_queue_outlives_the_leader_that_kept_it() {
     let cluster = slow_cluster();
     play(&cluster, async |client, source| {

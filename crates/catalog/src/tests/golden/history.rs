@@ -159,6 +159,7 @@ impl History {
         let nodes = [(0, [(1, vec![NodeId(2)])].into())].into();
         let precedent = crate::Precedent { source: Some(edited.cells), nodes, stripes };
         self.run(change::SetPrecedent { job, fence: 1, precedent });
+        self.run(change::NoteWaiting { job, fence: 1, is_waiting: true });
         let attempts = Attempts { furthest: Milestone { start: 0, stage: 1, bricks: 2 }, spent: 1 };
         self.run(change::RecordAttempts { job, fence: 1, attempts });
         self.run(change::Rescue(change::Assign { job, fence: 1, node: NodeId(2) }));
