@@ -11,4 +11,4 @@ A node asks witnesses about at most eight plans of a user at once. A user may ho
 
 **Tests.** `planning_stops_at_the_step_after_its_caller_has_gone` in `planner`, `test_one_users_slow_plans_hold_up_nobody_else` and `test_many_large_plans_at_once_stay_within_the_memory_limit`.
 
-**Cost.** Not timed. A user's plans wait behind their own slow ones. A witness is told the user's name. Eight users together can still take all the turns.
+**Cost.** Not timed. A user's plans wait behind their own slow ones. A witness is told the user's name.

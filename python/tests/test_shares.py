@@ -11,6 +11,7 @@ import pytest
 import halocline
 from conftest import Cluster, started
 from secure import tls_connection
+from test_http import Http
 
 
 def test_a_job_is_stopped_once_its_stages_have_passed_the_quota(tmp_path: Path) -> None:
@@ -51,3 +52,24 @@ def test_one_users_slow_plans_hold_up_nobody_else(own_cluster: Cluster) -> None:
                     # With their witnesses, ann's plans need hours of a core.
                     connection.sock.settimeout(60)
                     assert connection.getresponse().status == 200
+
+
+def test_a_quick_plan_passes_slow_ones_that_have_all_the_turns(tmp_path: Path) -> None:
+    with started(tmp_path / "cluster", "--copies", 1, nodes=1) as cluster, ExitStack() as stack:
+        admin = halocline.connect(cluster.dir)
+        admin.generate("long", {"time": 400_000, "station": 2})
+        admin.generate("tiny", {"time": 10})
+        months = [{"op": "coordinate", "name": "time.month"}, {"op": "open", "source": "long"}]
+        slow = []
+        for user in "abcdefghi":
+            slow.append(stack.enter_context(closing(tls_connection(cluster.file["url"]))))
+            headers = {"Authorization": f"Bearer {admin.create_token(user)}"}
+            plan = {"source": "long", "steps": months * 128}
+            slow[-1].request("POST", "/v1/plan", json.dumps(plan), headers)
+        time.sleep(1)
+        quick = {"source": "tiny", "steps": months[:1]}
+        Http(cluster.file["url"], admin.create_token("bo")).ok("POST", "/v1/plan", quick)
+        for connection in slow:
+            connection.sock.settimeout(0.01)
+            with pytest.raises(TimeoutError):
+                connection.getresponse()

@@ -4,7 +4,7 @@
 //! room to plan. It may then wait for a witness, which has its own of all but the first.
 //! Nothing waits in the other direction, so no wait can close a circle.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use halocline_catalog::Version;
 use halocline_core::{Labels, Result};
@@ -25,6 +25,8 @@ const COPIES: u64 = 3;
 /// The plans of one user that a workspace makes at once, and those of all users.
 const PLANS_A_USER: usize = 1;
 const PLANS_AT_ONCE: usize = 8;
+/// How long a plan may take if it passes those that have all the turns, or all the room.
+const BRIEF_TURN: Duration = Duration::from_secs(1);
 /// The plans of one user that a node has in hand, made or not, while it asks their witnesses.
 const UNCONFIRMED_PLANS: usize = 8;
 
@@ -64,6 +66,18 @@ pub struct Workspace {
     labels: Budget,
     users_plans: UserTurns,
     plans: Turns,
+    /// One more turn, with room of its own, for whoever finds those taken. It is soon taken back.
+    brief: Turns,
+    brief_labels: Budget,
+}
+
+/// What a plan needs in order to be made.
+pub struct Seat {
+    pub room: Reservation,
+    /// These are to be kept until the plan has been made.
+    pub turns: [Turn; 2],
+    /// How long it may go on. It must then be given up, and wait for a full turn.
+    pub limit: Duration,
 }
 
 async fn reserve_unless_small(budget: &Budget, bytes: u64) -> Reservation {
@@ -75,7 +89,16 @@ impl Workspace {
         let eighth = || Budget::new(engine.memory_bytes() / 8);
         let (users_plans, plans) = (UserTurns::new(PLANS_A_USER), Turns::new(PLANS_AT_ONCE));
         let users_parsed = Shares::new(engine.memory_bytes() / 16);
-        Self { users_parsed, parsed: eighth(), labels: eighth(), users_plans, plans }
+        let (brief, brief_labels) = (Turns::new(1), Budget::new(engine.memory_bytes() / 16));
+        Self {
+            users_parsed,
+            parsed: eighth(),
+            labels: eighth(),
+            users_plans,
+            plans,
+            brief,
+            brief_labels,
+        }
     }
 
     /// Waits for room to parse some JSON, or a message that holds some.
@@ -87,20 +110,27 @@ impl Workspace {
     }
 
     /// Waits for room to plan with these versions' labels. It holds none of them while it waits.
-    /// The turns are to be kept until the plan has been made.
     pub async fn for_planning(
         &self,
         engine: &Engine,
         user: &str,
         versions: &[Version],
-    ) -> Result<(Reservation, [Turn; 2])> {
+        may_be_brief: bool,
+    ) -> Result<Seat> {
         let turn = self.users_plans.take(user).await;
         let mut bytes = 0;
         for version in versions {
             bytes += engine.catalog().labels(&version.labels).await?.memory_bytes();
         }
-        let room = reserve_unless_small(&self.labels, COPIES * bytes).await;
-        Ok((room, [turn, self.plans.take().await]))
+        let take = async |labels: &Budget, turns: &Turns, limit| {
+            (reserve_unless_small(labels, COPIES * bytes).await, turns.take().await, limit)
+        };
+        let (room, shared, limit) = tokio::select! {
+            biased;
+            taken = take(&self.labels, &self.plans, Duration::MAX) => taken,
+            taken = take(&self.brief_labels, &self.brief, BRIEF_TURN), if may_be_brief => taken,
+        };
+        Ok(Seat { room, turns: [turn, shared], limit })
     }
 }
 

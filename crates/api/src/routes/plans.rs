@@ -1,5 +1,7 @@
 //! Opening a plan's sources, and planning it.
 
+use std::{cell::Cell, ops::ControlFlow, time::Instant};
+
 use axum::{
     Extension, Json,
     extract::State,
@@ -25,7 +27,7 @@ use crate::{
     failure::Reply,
     model::{Plan, Planned},
     present,
-    room::Workspace,
+    room::{Seat, Workspace},
 };
 
 /// Room for the arrays that may come with a plan, in base64.
@@ -193,23 +195,39 @@ async fn prepare_on(
     let with_labels = with_labels
         || halocline_planner::needs_labels(&steps)
         || halocline_planner::may_drop_units(&steps);
-    let (room, turns) = workspace
-        .for_planning(&api.engine, user, if with_labels { &versions } else { &[] })
-        .await?;
-    let sources = try_join_all(versions.iter().map(|own| source(api, own, with_labels))).await?;
     let (is_quick, copies) = (!with_labels && steps.len() <= FEW_STEPS, api.catalog().copies());
-    let (caller, _waiting) = oneshot::channel::<()>();
-    let plan = move || {
-        let _turns = turns;
-        let calculation =
-            halocline_planner::plan_while(&sources, &steps, copies, output.as_deref(), &|| {
-                !caller.is_closed()
-            })?;
-        let Calculation { formulas, output, labels, .. } = &calculation;
-        let hash = Digest::of_value(&(hash_as_json(&steps), formulas, output, labels));
-        Ok((Prepared { versions, steps, calculation, room, sources }, hash))
-    };
-    if is_quick { plan() } else { blocking(plan).await }
+    let mut may_be_brief = true;
+    loop {
+        let labelled = if with_labels { &versions[..] } else { &[] };
+        let Seat { room, turns, limit } =
+            workspace.for_planning(&api.engine, user, labelled, may_be_brief).await?;
+        let sources =
+            try_join_all(versions.iter().map(|own| source(api, own, with_labels))).await?;
+        let output = output.clone();
+        let (caller, _waiting) = oneshot::channel::<()>();
+        let plan = move || {
+            let (_turns, start, is_late) = (turns, Instant::now(), Cell::new(false));
+            let is_wanted = || {
+                is_late.set(start.elapsed() > limit);
+                !is_late.get() && !caller.is_closed()
+            };
+            let calculation =
+                match halocline_planner::plan_while(&sources, &steps, copies, output.as_deref(), &is_wanted) {
+                    Err(_) if is_late.get() => return Ok(ControlFlow::Continue((versions, steps))),
+                    made => made?,
+                };
+            let Calculation { formulas, output, labels, .. } = &calculation;
+            let hash = Digest::of_value(&(hash_as_json(&steps), formulas, output, labels));
+            Result::<_>::Ok(ControlFlow::Break((
+                Prepared { versions, steps, calculation, room, sources },
+                hash,
+            )))
+        };
+        match if is_quick { plan() } else { blocking(plan).await }? {
+            ControlFlow::Break(prepared) => return Ok(prepared),
+            ControlFlow::Continue(unused) => ((versions, steps), may_be_brief) = (unused, false),
+        }
+    }
 }
 
 async fn source(api: &Api, version: &Version, with_labels: bool) -> Result<Source> {
