@@ -44,6 +44,16 @@ def test_a_reduction_over_many_bricks_stays_within_the_memory_limit(tmp_path: Pa
         np.testing.assert_array_equal(highest.read(), np.fmax.reduce(source.read()))
 
 
+def test_a_reduction_over_one_long_chunk_stays_within_the_memory_limit(tmp_path: Path) -> None:
+    flags = ["--threads", 1, "--memory", "64MiB", "--brick-bytes", 2048]
+    with started(tmp_path / "cluster", *flags) as cluster:
+        shape = {"time": 192_000, "x": 32}
+        source = halocline.connect(cluster.dir).generate("a", shape, (192_000, 32))
+        highest = source.max("time").submit("b").result(timeout=600)
+        assert peak_mib(cluster) <= 64 + 100
+        np.testing.assert_array_equal(highest.read(), np.fmax.reduce(source.read()))
+
+
 def test_many_large_plans_at_once_stay_within_the_memory_limit(tmp_path: Path) -> None:
     with started(tmp_path / "cluster", "--threads", 1, "--memory", "512MiB") as cluster:
         halocline.connect(cluster.dir).generate("a", {"time": 10, "lat": 10, "lon": 10})

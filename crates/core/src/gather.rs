@@ -2,13 +2,17 @@
 
 mod points;
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use self::points::Points;
-use crate::{Region, Stored, Tiling};
+use crate::{Region, Stored, TILE_CELLS, Tiling};
 
 /// Says, for each cell of a grid, which cell of a table it takes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -127,6 +131,20 @@ impl Gather {
             lists.entry(axes[own]).or_default().push((own, places));
         }
         Taken { bounds: self.project(cells), lists: lists.into_values().map(Points::new).collect() }
+    }
+
+    /// About how many of a stored table's cells are read for some cells of the grid. Each place in a
+    /// list may need a tile of its own.
+    pub fn cells_read(&self, cells: &Region) -> u64 {
+        let lists = self.indices.iter().filter_map(|index| match *index {
+            Index::Lookup { axis, .. } => Some(axis),
+            _ => None,
+        });
+        let lengths = BTreeSet::from_iter(lists).into_iter().map(|axis| cells.len(axis));
+        lengths
+            .fold(TILE_CELLS, u64::saturating_mul)
+            .max(cells.cells())
+            .min(self.project(cells).cells())
     }
 
     /// The smallest box of the table that holds what some cells of the grid take.

@@ -145,6 +145,18 @@ impl<'a> Column<'a> {
         self.span(self.leaf()).contains(&before).then(|| self.brick(before))
     }
 
+    /// How many pieces of the same chunk the scan reads before that brick.
+    pub fn pieces_before(&self) -> u64 {
+        let span = self.span(self.leaf());
+        if self.reverse { span.end - 1 - self.place() } else { self.place() - span.start }
+    }
+
+    /// The piece of that brick's chunk which has so many before it.
+    pub fn piece(&self, before: u64) -> BrickId {
+        let span = self.span(self.leaf());
+        self.brick(if self.reverse { span.end - 1 - before } else { span.start + before })
+    }
+
     /// The brick whose total is a leaf's: its last piece.
     pub fn last_brick(&self, leaf: Subtree) -> BrickId {
         let span = self.span(leaf);

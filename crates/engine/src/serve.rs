@@ -56,6 +56,7 @@ impl Engine {
             Message::Watch(call) => reply(call, |call| self.coordinator.watch_here(call)).await,
             Message::Inspect(call) => reply(call, |call| self.coordinator.inspect_here(call)).await,
             Message::GetPartial(call) => reply(call, |call| self.worker.serve_partial(call)).await,
+            Message::HasTotal(call) => reply(call, |call| self.worker.has_total(call)).await,
             Message::GetHalo(call) => reply(call, |call| self.worker.serve_halo(call)).await,
             Message::GetOpinion(call) => reply(call, |call| self.worker.serve_opinion(call)).await,
             Message::ForwardPing(call) => {

@@ -149,6 +149,14 @@ impl Pass {
         }
         let has_more = self.next_step < self.schedule.steps.len();
         assert!(has_more || self.tiles.is_empty(), "every tile that was kept has been read");
+        // Freeing hundreds of megabytes takes long, and a pass is dropped where messages are passed.
+        if !has_more {
+            for maker in self.makers.values_mut() {
+                if let TileMaker::Gather(table) = maker {
+                    table.release();
+                }
+            }
+        }
         Ok(has_more)
     }
 

@@ -106,6 +106,13 @@ impl Table {
         cache.most_bytes.min(cells * self.dtype.size() as u64)
     }
 
+    /// Frees the decoded tiles, of which no more will be taken.
+    pub(crate) fn release(&mut self) {
+        if let Cells::Stored { cache, .. } = &mut self.cells {
+            **cache = Cache::default();
+        }
+    }
+
     pub(crate) fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<()>> {
         match (&mut self.cells, &self.stopped_at) {
             (Cells::Stored { parts, .. }, Some((brick, _))) => {

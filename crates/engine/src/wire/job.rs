@@ -8,8 +8,8 @@ use std::{
 use bytes::Bytes;
 use halocline_catalog::{Job, Located, Stats, Version};
 use halocline_core::{
-    Action, BrickId, Counters, Digest, Error, JobId, Layout, NodeId, Peer, Placement, Region,
-    Stage, StageId, Stored,
+    Action, BrickId, Counters, Digest, Error, Gather, JobId, Layout, NodeId, Operator, Peer,
+    Placement, Region, Stage, StageId, Stored, Table,
 };
 use halocline_platform::Spent;
 use halocline_store::{Manifest, parity::Imprint};
@@ -314,7 +314,15 @@ pub struct Claim {
 /// The size of the largest array that a stage goes through.
 pub fn stage_bytes(stage: &Stage) -> u64 {
     let operators = stage.formula().into_iter().flat_map(|formula| &formula.operators);
-    let sizes = operators.map(|operator| operator.wanted.cells() * operator.dtype.size() as u64);
+    let sizes = operators.map(|Operator { action, dtype, wanted, .. }| {
+        let read = match action {
+            Action::Gather(gather @ Gather { table: Table::Stored(_), .. }) => {
+                gather.cells_read(wanted)
+            }
+            _ => 0,
+        };
+        wanted.cells().max(read) * dtype.size() as u64
+    });
     sizes.fold(stage.output.cells() * stage.dtype.size() as u64, u64::max)
 }
 
@@ -335,4 +343,26 @@ pub struct Inspection {
     pub stats: Stats,
     /// The stage's bricks, if they were asked for.
     pub chart: Option<Chart>,
+}
+
+#[cfg(test)]
+mod tests {
+    use halocline_core::{DType, Formula, Index};
+
+    use super::*;
+
+    #[test]
+    fn a_stage_that_takes_points_is_as_large_as_the_tiles_that_it_reads() {
+        let bytes = |points: u64, step: u64| {
+            let places = (0..points).map(|nth| nth * step).collect();
+            let indices = vec![Index::Lookup { axis: 0, start: 0, places }; 2];
+            let action =
+                Action::Gather(Gather { table: Table::Stored(Stored::Source(0)), indices });
+            let (domain, dtype) = (Region::of_shape(&[points]), DType::Float32);
+            let root =
+                Operator { action, inputs: Vec::new(), dtype, wanted: domain.clone(), domain };
+            stage_bytes(&Formula { grid: 0, layout: None, operators: vec![root] }.into())
+        };
+        assert_eq!([bytes(4, 1), bytes(4, 1000), bytes(4096, 1000)], [64, 1 << 20, 1 << 30]);
+    }
 }

@@ -221,4 +221,7 @@ calls! {
     Control GetRates { from: Peer, bytes: u64 } -> Rates;
 
     Control GetUsage {} -> NodeUsage;
+
+    /// Asks whether a node has a brick's total in its memory, or is making it.
+    Control HasTotal { run: RunId, tree: Tree, brick: BrickId } -> bool;
 }

@@ -51,7 +51,8 @@ use crate::{
     replicator::Replicator,
     wire::{
         Assignment, EncodedCells, GetContents, GetHalo, GetImported, GetManifest, GetOpinion,
-        GetPartial, GetPooled, GetRelayed, HaloReply, Opinion, PackedPartial, Release, Report,
+        GetPartial, GetPooled, GetRelayed, HaloReply, HasTotal, Opinion, PackedPartial, Release,
+        Report,
     },
 };
 
@@ -119,6 +120,11 @@ impl Worker {
         let run = self.runs.wait_for(call.run).await?;
         let partial = run.maker().exchange()?.serve_partial(call).await?;
         Ok((partial, run.take_exchange_counts()))
+    }
+
+    pub(crate) async fn has_total(&self, call: HasTotal) -> Result<bool> {
+        let run = self.runs.wait_for(call.run).await?;
+        Ok(run.maker().exchange()?.has_total(call.tree, call.brick))
     }
 
     pub(crate) async fn serve_halo(&self, call: GetHalo) -> Result<(HaloReply, Counters)> {

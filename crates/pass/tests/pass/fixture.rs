@@ -108,6 +108,7 @@ impl Source {
             });
             has_more = step.unwrap();
         }
+        assert_eq!(pass.memory().tables, 0, "a pass frees its tables' tiles as it ends");
         Outcome { cells, delivered, scans: pass.take_finished_scans() }
     }
 }

@@ -176,6 +176,12 @@ impl Answers {
         partial.boxed()
     }
 
+    /// Whether a brick's total is there or under way, to be given out.
+    pub fn has_total(&self, tree: Tree, brick: BrickId) -> bool {
+        let question = Question::Partial { tree, term: Term::Brick(brick), role: Role::Author };
+        self.memo.has(&(self.context.id, question))
+    }
+
     /// Whether a boundary is there or under way.
     pub fn has_boundary(&self, id: BoundaryId) -> bool {
         self.memo.has(&(self.context.id, Question::Boundary(id)))

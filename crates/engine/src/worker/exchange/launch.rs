@@ -100,7 +100,7 @@ impl Exchange {
             };
             builder.add(operator, &cells, input);
         }
-        let pass = if builder.tiles() <= FEW_TILES {
+        let pass = if builder.tiles() <= FEW_TILES && !self.tables.has_long_lists() {
             builder.build()
         } else {
             account.compute(self.context.local.workers(), || builder.build()).await

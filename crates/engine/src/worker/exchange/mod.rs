@@ -78,7 +78,7 @@ use super::{
 use crate::{
     crosscheck::{CrossCheck, Role},
     local::Reservation,
-    wire::{GetHalo, GetPartial, HaloReply, HaloTimes, LostShards, PackedPartial, Subject, Term},
+    wire::{GetHalo, GetPartial, HaloReply, HaloTimes, LostShards, PackedPartial, Subject, Term, Tree},
 };
 
 /// One run's exchange.
@@ -187,7 +187,7 @@ impl Exchange {
                 Supplied::Stored(sources.find(&*sources.manifest(*array, brick)?, brick).await?)
             }
             Action::Gather(gather) => {
-                Supplied::Deferred(self.plan.table_hash(operator, gather, cells)?)
+                Supplied::Deferred(self.tables.hash(operator, gather, cells).await?)
             }
             Action::Map(_) | Action::Lines(_) | Action::Blocks(_) => Supplied::Nothing,
             Action::Scan(_) => {
@@ -222,8 +222,9 @@ impl Exchange {
     }
 
     /// About the memory that the inputs of a pass take, with its schedule.
-    pub fn input_bytes(&self, brick: BrickId, goals: &[usize]) -> u64 {
-        estimate::input_bytes(&self.plan, &self.tables, brick, goals)
+    pub async fn input_bytes(&self, brick: BrickId, goals: &[usize]) -> u64 {
+        let (plan, tables, goals) = (self.plan.clone(), self.tables.clone(), goals.to_vec());
+        self.tables.search(move || estimate::input_bytes(&plan, &tables, brick, &goals)).await
     }
 
     /// Waits for room for the inputs of one summary.
@@ -233,7 +234,7 @@ impl Exchange {
         brick: BrickId,
         role: Role,
     ) -> Vec<Reservation> {
-        let bytes = self.input_bytes(brick, &self.plan.operator(operator).inputs);
+        let bytes = self.input_bytes(brick, &self.plan.operator(operator).inputs).await;
         self.context.resources.reserve_summary(self.plan.depth(operator), bytes, role).await
     }
 
@@ -308,6 +309,11 @@ impl Exchange {
             "total.before_send"
         });
         Ok(packed)
+    }
+
+    /// Answers [`HasTotal`](crate::wire::HasTotal).
+    pub fn has_total(&self, tree: Tree, brick: BrickId) -> bool {
+        self.answers.has_total(tree, brick)
     }
 
     /// Answers a request for a halo.

@@ -173,7 +173,10 @@ impl<'a> ReduceOperator<'a> {
             return None;
         }
         let (goals, depth) = (&plan.operator(operator).inputs, plan.depth(operator));
-        let bytes = bricks.iter().map(|&brick| exchange.input_bytes(brick, goals)).sum();
+        let mut bytes = 0;
+        for &brick in &bricks {
+            bytes += exchange.input_bytes(brick, goals).await;
+        }
         if bytes > context.resources.summary_capacity(depth) {
             return None;
         }

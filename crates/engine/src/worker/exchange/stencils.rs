@@ -295,7 +295,7 @@ impl<'a> StencilOperator<'a> {
         let on_rims =
             (times == HaloTimes::All).then(|| RimPasses::plan(exchange, input, brick, &boxes));
         let on_rims = on_rims.flatten();
-        let bytes = exchange.input_bytes(brick, &[input])
+        let bytes = exchange.input_bytes(brick, &[input]).await
             + on_rims.as_ref().map_or(0, RimPasses::input_bytes);
         let _room = context.resources.reserve_summary(plan.depth(operator), bytes, role).await;
         let halos = if times == HaloTimes::All { HaloFetch::Now } else { HaloFetch::Later };

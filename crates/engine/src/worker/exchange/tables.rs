@@ -7,7 +7,8 @@ use std::{ops::Range, sync::Arc, task::Poll};
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use halocline_core::{
-    BrickId, Choice, DType, Digest, Gather, Index, Region, Result, Table, Taken, Tiling, error,
+    Action, BrickId, Choice, DType, Digest, Gather, Index, Region, Result, Table, Taken, Tiling,
+    error,
 };
 use halocline_pass::{TablePart, TileSource};
 use halocline_platform::Account;
@@ -22,6 +23,8 @@ use crate::{
 
 /// Requests that one brick keeps in flight, for each of a table's bricks and over all of them.
 const AT_ONCE: usize = 4;
+/// Going through this many places takes less time than waiting for a turn on a busy core.
+const FEW_PLACES: usize = 1024;
 
 /// Tiles that another node has sent, in C order.
 struct FetchedTiles {
@@ -44,15 +47,41 @@ impl TileSource for FetchedTiles {
     }
 }
 
+#[derive(Clone)]
 pub struct Tables {
     context: Arc<Context>,
     plan: Arc<FormulaPlan>,
     answers: Answers,
+    has_long_lists: bool,
 }
 
 impl Tables {
     pub fn new(context: Arc<Context>, plan: Arc<FormulaPlan>, answers: Answers) -> Self {
-        Self { context, plan, answers }
+        let indices = plan.formula().operators.iter().flat_map(|it| match &it.action {
+            Action::Gather(gather) => &gather.indices[..],
+            _ => &[],
+        });
+        let places = indices.map(|index| match index {
+            Index::Lookup { places, .. } => places.len(),
+            _ => 0,
+        });
+        Self { has_long_lists: places.sum::<usize>() > FEW_PLACES, context, plan, answers }
+    }
+
+    pub fn has_long_lists(&self) -> bool {
+        self.has_long_lists
+    }
+
+    /// Does work that goes through the formula's lists of places. If they are long it takes a turn on
+    /// a core, since the threads that pass messages must never be held up.
+    pub async fn search<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        if self.has_long_lists { self.context.compute_for_exchange(work).await } else { work() }
+    }
+
+    /// See [`FormulaPlan::table_hash`].
+    pub async fn hash(&self, operator: usize, gather: &Gather, cells: &Region) -> Result<Digest> {
+        let (plan, gather, cells) = (self.plan.clone(), gather.clone(), cells.clone());
+        self.search(move || plan.table_hash(operator, &gather, &cells)).await
     }
 
     /// How many of a table's cells must be held in memory for some cells: those that are not on this disk.
@@ -79,15 +108,24 @@ impl Tables {
         cells: &Region,
         account: &Account,
     ) -> Result<halocline_pass::Table> {
-        let (taken, dtype) = (gather.taken(cells), self.plan.operator(operator).dtype);
+        let dtype = self.plan.operator(operator).dtype;
         let table = match &gather.table {
             Table::Constant(region, all) => {
-                let taken = taken.bounds;
+                let taken = gather.project(cells);
                 let cells = halocline_pass::cut(region, all, &taken, dtype);
                 return Ok(halocline_pass::Table::constant(gather.clone(), dtype, taken, cells));
             }
             Table::Stored(array) => self.plan.table(*array)?,
         };
+        let (own, cells, layout) = (gather.clone(), cells.clone(), table.layout.clone());
+        let finding = self.search(move || {
+            let taken = own.taken(&cells);
+            let is_taken = |&brick: &BrickId| {
+                layout.clip(brick, &taken.bounds).is_some_and(|part| taken.meets(&part))
+            };
+            (Vec::from_iter(layout.bricks(&taken.bounds).filter(is_taken)), Arc::new(taken))
+        });
+        let (bricks, taken) = finding.await;
         let taken = &taken;
         let get = |brick| async move {
             Result::<_>::Ok((
@@ -95,10 +133,6 @@ impl Tables {
                 self.part(table, brick, (gather, taken), dtype, account).await?,
             ))
         };
-        let is_taken = |&brick: &BrickId| {
-            table.layout.clip(brick, &taken.bounds).is_some_and(|part| taken.meets(&part))
-        };
-        let bricks: Vec<_> = table.layout.bricks(&taken.bounds).filter(is_taken).collect();
         let parts = stream::iter(bricks).map(get).buffer_unordered(AT_ONCE).try_collect().await?;
         Ok(halocline_pass::Table::stored(gather.clone(), dtype, table.layout.clone(), parts))
     }
@@ -108,7 +142,7 @@ impl Tables {
         &self,
         Kept { cells, layout, region, located }: &Kept,
         brick: BrickId,
-        (gather, taken): (&Gather, &Taken),
+        (gather, taken): (&Gather, &Arc<Taken>),
         dtype: DType,
         account: &Account,
     ) -> Result<TablePart> {
@@ -125,7 +159,8 @@ impl Tables {
         let replicas = replicas.choose(Choice::turn(local.platform.host.random()));
         let source = Source::new(local, shard, &replicas, account)
             .striped(located.stripe_of(shard.index).is_some());
-        let numbers = taken.tiles(&tiling);
+        let (taken, searched) = (taken.clone(), tiling.clone());
+        let numbers = self.search(move || taken.tiles(&searched)).await;
         let name = Digest::of_value(&(shard, brick, &part, &numbers));
         if replicas.contains(local.me())
             && let Some(mut brick) =
@@ -133,8 +168,11 @@ impl Tables {
         {
             // Any other stage's tables are operands, which many bricks take and so find cached.
             if self.plan.formula().layout.is_some() {
-                let positions = tiling.positions().points_along(layout.time_axis);
-                brick.read_ahead(&mut positions.filter(|it| taken.meets(&tiling.tile(it))));
+                let all = tiling.positions();
+                let is_taken = |it: &Vec<u64>| numbers.binary_search(&all.place(it)).is_ok();
+                brick.read_ahead(
+                    &mut tiling.positions().points_along(layout.time_axis).filter(is_taken),
+                );
             }
             return Ok(TablePart { tiling, tiles: Box::new(brick) });
         }

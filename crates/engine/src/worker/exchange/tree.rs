@@ -15,11 +15,13 @@ use super::{Exchange, partials, reductions::ReduceOperator, scans::ScanOperator,
 use crate::{
     crosscheck::{Claim, Role},
     timeouts,
-    wire::{GetPartial, Partial, Portion, Subject, Term, Tree},
+    wire::{GetPartial, HasTotal, Partial, Portion, Subject, Term, Tree},
 };
 
 /// The nodes that may witness a sum of two terms besides its owners. It needs none of their bricks.
 const SPARE_WITNESSES: usize = 3;
+/// The pieces of one chunk that may wait for each other at once.
+const CHAIN_PIECES: u64 = 64;
 
 /// Who wants a term.
 #[derive(Clone, Copy)]
@@ -246,10 +248,41 @@ impl<'a> ColumnTree<'a> {
         self.exchange.answers.seed(tree, piece, Box::pin(asking)).await
     }
 
+    /// Has the totals of the pieces before one made from the earliest on, if it ends a stretch of them.
+    ///
+    /// Each piece holds memory while it waits for the one before, so a long chunk cannot be asked for
+    /// backwards. This starts after the latest piece that has been begun, and so repeats no work.
+    async fn catch_up(&self, column: &Column<'_>) -> Result<()> {
+        let count = column.pieces_before();
+        if count <= CHAIN_PIECES || !count.is_multiple_of(CHAIN_PIECES) {
+            return Ok(());
+        }
+        let mut begun = count;
+        while begun > 0 && !self.is_begun(column.piece(begun - 1)).await? {
+            begun -= 1;
+        }
+        for end in
+            ((begun + 1).next_multiple_of(CHAIN_PIECES)..count).step_by(CHAIN_PIECES as usize)
+        {
+            self.ask(Term::Brick(column.piece(end - 1)), Asker::Summary).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether the node that would be asked for a brick's total has it, or is making it.
+    async fn is_begun(&self, brick: BrickId) -> Result<bool> {
+        let context = &self.exchange.context;
+        let Evaluators { nodes, max_wait } = self.evaluators(Term::Brick(brick));
+        let call = HasTotal { run: context.id, tree: self.tree, brick };
+        context.local.peers.any(nodes, &call, max_wait, self.account(Asker::Summary)).await
+    }
+
     /// Makes a brick's total.
     async fn make_leaf(&self, brick: BrickId, role: Role) -> Result<Partial> {
         let operator = self.tree.operator;
-        let seed = match self.exchange.plan.column(operator, brick)?.seed() {
+        let column = self.exchange.plan.column(operator, brick)?;
+        Box::pin(self.catch_up(&column)).await?;
+        let seed = match column.seed() {
             Some(before) if self.reduction().is_some() => {
                 Some(self.ask(Term::Brick(before), Asker::Summary).await?)
             }

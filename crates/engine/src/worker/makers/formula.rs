@@ -143,14 +143,14 @@ impl FormulaMaker {
     }
 
     async fn reserve_folded_inputs(&self, brick: BrickId) -> Reservation {
-        let bytes = self.exchange.input_bytes(brick, &[self.plan.root()]);
+        let bytes = self.exchange.input_bytes(brick, &[self.plan.root()]).await;
         self.context.local.memory.folded_inputs.reserve(bytes).await
     }
 
     async fn reserve_inputs(&self, brick: BrickId) -> [Reservation; 2] {
         let resources = &self.context.resources;
         let _waiting = resources.output_account().lap(Activity::Reserve);
-        resources.reserve_inputs(self.exchange.input_bytes(brick, &[self.plan.root()])).await
+        resources.reserve_inputs(self.exchange.input_bytes(brick, &[self.plan.root()]).await).await
     }
 
     async fn take_place(&self, brick: BrickId) -> Place<'_> {
