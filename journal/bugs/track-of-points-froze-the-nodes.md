@@ -9,7 +9,8 @@
 **Not enough.** An `interp` to 25,000 such points has eight gathers, and still stalled nodes for seconds. A profile showed that the searches were a small part of that.
 The threads that pass messages spent most of their time freeing the tiles that finished passes had cached. The job also ran on the threads for small jobs, since only its output was measured.
 
-**Further fix.** A pass frees those tiles on its own thread as it ends. A stage's size includes the tiles that its lists read. Searches of long lists take a turn on a core.
+**Further fix.** A pass frees those tiles on its own thread as it ends. A stage's size includes the tiles that its lists read. Searches of long lists take a turn on a core,
+and a long request is planned on another thread however few its steps.
 
 **Tests.** `the_tiles_on_a_long_track_are_found_among_millions` and `a_search_finds_what_looking_at_every_point_does`, in `core`.
 `a_stage_that_takes_points_is_as_large_as_the_tiles_that_it_reads` in `engine`, and an assertion on every pass in the tests of `pass`.

@@ -32,7 +32,8 @@ use crate::{
 
 /// Room for the arrays that may come with a plan, in base64.
 pub const PLAN_JSON: u64 = 2 * limits::VALUES_BYTES as u64;
-/// So few steps take less time to plan than to hand to another thread, if they use no labels.
+/// So few steps take less time to plan than to hand to another thread, if they are short
+/// and use no labels.
 const FEW_STEPS: usize = 4;
 
 /// A plan, and all that was found out about it.
@@ -102,10 +103,10 @@ pub async fn prepare(
     let _turn = api.room.unconfirmed.take(user).await;
     let confirmed = async |opened: Vec<Version>| {
         let pins = opened.iter().map(Pin::of).collect();
-        let (json, output) = (json.clone(), output.map(String::from));
+        let (length, json, output) = (json.len(), json.clone(), output.map(String::from));
         let task =
             Task::Plan { user: user.into(), json, output: output.clone(), pins, detail: None };
-        task.confirm(api, prepare_on(api, &api.room.own, user, plan, output, opened, false)).await
+        task.confirm(api, prepare_on(api, &api.room.own, user, (plan, length), output, opened, false)).await
     };
     let recall = |&(name, number): &(&str, Option<u64>)| api.catalog().recall(name, number?);
     if let Some(recalled) = asked(plan)?.iter().map(recall).collect() {
@@ -152,7 +153,8 @@ pub async fn repeat(
         version: Option<u64>,
         steps: Vec<Step>,
     }
-    let is_small = json.len() as u64 <= SMALL_BYTES;
+    let length = json.len();
+    let is_small = length as u64 <= SMALL_BYTES;
     let parse = move || serde_json::from_slice(&json);
     let Shared { source, version, steps } = if is_small { parse() } else { blocking(parse).await }
         .map_err(|cause| error!(Invalid, "{cause}"))?;
@@ -160,7 +162,7 @@ pub async fn repeat(
     let opened = try_join_all(pins.iter().map(|pin| pin.open(api))).await?;
     let with_labels = detail.is_some_and(|detail| detail.labels);
     let (prepared, hash) =
-        prepare_on(api, &api.room.witness, user, &plan, output, opened, with_labels).await?;
+        prepare_on(api, &api.room.witness, user, (&plan, length), output, opened, with_labels).await?;
     match detail {
         None => Ok(hash),
         Some(detail) => Ok(answer(prepared, detail).await?.1),
@@ -173,7 +175,7 @@ async fn prepare_on(
     api: &Api,
     workspace: &Workspace,
     user: &str,
-    plan: &Plan,
+    (plan, json_bytes): (&Plan, usize),
     output: Option<String>,
     opened: Vec<Version>,
     with_labels: bool,
@@ -195,7 +197,8 @@ async fn prepare_on(
     let with_labels = with_labels
         || halocline_planner::needs_labels(&steps)
         || halocline_planner::may_drop_units(&steps);
-    let (is_quick, copies) = (!with_labels && steps.len() <= FEW_STEPS, api.catalog().copies());
+    let is_quick = !with_labels && steps.len() <= FEW_STEPS && json_bytes as u64 <= SMALL_BYTES;
+    let copies = api.catalog().copies();
     let mut may_be_brief = true;
     loop {
         let labelled = if with_labels { &versions[..] } else { &[] };
@@ -333,6 +336,7 @@ pub async fn plan(
     ensure!(labels || !detail.hashes, Invalid, "hashes are made from labels; add labels=true");
     let opened = open(&api, &plan).await?;
     let _turn = api.room.unconfirmed.take(&user).await;
+    let length = json.len();
     // A client may put these labels into its next plan, or into an upload.
     let task = Task::Plan {
         user: user.clone(),
@@ -343,7 +347,7 @@ pub async fn plan(
     };
     let own = async {
         let (prepared, _) =
-            prepare_on(&api, &api.room.own, &user, &plan, None, opened, labels).await?;
+            prepare_on(&api, &api.room.own, &user, (&plan, length), None, opened, labels).await?;
         answer(prepared, detail).await
     };
     let (planned, _room) = task.confirm(&api, own).await?;
