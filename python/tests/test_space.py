@@ -179,6 +179,24 @@ def test_a_running_job_with_parity_is_counted_as_it_is_charged(
         assert job.stats["brick_bytes_written"] <= usage_of(ann, who)["bytes"] * 1.05
 
 
+def test_kept_work_cannot_outgrow_the_quota_by_linking_earlier_work(
+    cluster: Cluster, ann: Client, client: Client, who: str
+) -> None:
+    cells = np.random.default_rng(2).random((256, 32, 32))
+    source, name = ann[client.put(fresh(), cells, DIMS, chunks=(8, 32, 32)).name], fresh()
+    quota = cells.nbytes // 2
+    client.set_quota(who, quota)
+    for end in 80, 160:
+        # The job is expected to compress like the version that it replaces.
+        client.put(name, np.zeros((128, 128)), ("y", "x"))
+        client.set_owner(name, who)
+        plan = source.isel(time=slice(end)).cumsum("x").median("time")
+        job = plan.submit(name, overwrite=True)
+        job.result()
+    assert job.stats["brick_bytes_written"] < quota
+    until(lambda: not list(cluster.dir.glob(f"node*/shards/{job.id}.0.*")))
+
+
 def test_appends_and_reruns_are_charged_what_the_disks_hold(own_cluster: Cluster) -> None:
     admin = halocline.connect(own_cluster.dir)
     first = np.random.default_rng(1).random((200, 64, 64))

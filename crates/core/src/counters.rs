@@ -126,8 +126,10 @@ counters! {
     HalosFromRims = "halos_from_rims", Sum, IfCounted;
     /// Times that a node loaded a brick into memory, for all the passes of a scan.
     BricksLoaded = "bricks_loaded", Sum, IfCounted;
-    /// The part of the bytes written that was computed or imported bricks, and their parity.
+    /// What a quota charges for the bricks that were computed or imported.
     BrickBytesWritten = "brick_bytes_written", Sum, IfCounted;
+    /// The same for those that were linked from earlier work.
+    BrickBytesLinked = "brick_bytes_linked", Sum, IfCounted;
 }
 
 /// An amount for each [`Counter`]. One that was never counted is zero.

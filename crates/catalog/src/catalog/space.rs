@@ -34,12 +34,13 @@ impl Catalog {
 
     /// Counts a part of an upload against its user's quota. The error is `Full` if it does not fit.
     pub async fn count_part(&self, job: JobId, part: BrickId, bytes: u64) -> Result<()> {
-        self.write(change::CountPart { job, part, bytes }).await
+        self.write(change::CountPart { job, part, bytes, linked: 0 }).await
     }
 
     /// The same for all that any other job has stored so far, which counts as one part that grows.
-    pub async fn count_stored(&self, job: JobId, bytes: u64) -> Result<()> {
-        self.count_part(job, BrickId(0), bytes).await
+    /// What it has `linked` is never refused, and counts only against the work that it keeps.
+    pub async fn count_stored(&self, job: JobId, bytes: u64, linked: u64) -> Result<()> {
+        self.write(change::CountPart { job, part: BrickId(0), bytes, linked }).await
     }
 
     /// The cluster's space, and each user's.

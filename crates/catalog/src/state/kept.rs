@@ -15,7 +15,7 @@ const SPARED_SINCE_RULES: u32 = 4;
 impl State {
     /// Drops a user's oldest kept work until the rest fits in their quota beside their versions.
     pub(super) fn trim_kept_work(&mut self, ended: &Job) {
-        let spared = self.lacked_room(ended).then_some(ended.id);
+        let (id, lacked_room) = (ended.id, self.lacked_room(ended));
         let (ended, user) = (&ended.submission, &ended.submission.user);
         let Some(quota) = self.quota(user).filter(|_| self.rules > 0 && !ended.is_admin) else {
             return;
@@ -23,7 +23,8 @@ impl State {
         let mut held = self.account(user).bytes;
         let theirs = self.reusable.iter().filter(|(id, _)| self.jobs[id].submission.user == *user);
         let mut oldest_first = Vec::from_iter(theirs.map(|(&id, work)| (work.since_ms, id)));
-        oldest_first.retain(|&(_, id)| Some(id) != spared);
+        oldest_first
+            .retain(|&(_, it)| !(it == id && lacked_room && self.linked_apart(id) <= quota));
         oldest_first.sort_unstable();
         for (_, id) in oldest_first.into_iter().rev() {
             let bytes = self.kept_bytes(id);
@@ -57,6 +58,22 @@ impl State {
         tries.filter_map(|it| it.stats.counts.get(Counter::BrickBytesWritten.name())).sum()
     }
 
+    /// The charge of the version that a job is to replace, whose bricks it may link for nothing.
+    pub(super) fn replaced_bytes(&self, job: &Submission) -> u64 {
+        self.current(&job.output).map_or(0, |(_, entry)| entry.charge)
+    }
+
+    /// What a job's kept stages have linked. They hold it after the work that made it has gone.
+    fn linked_bytes(&self, id: JobId) -> u64 {
+        let reported = self.jobs[&id].stats.counts.get(Counter::BrickBytesLinked.name());
+        self.reusable[&id].reservation.linked.max(reported.copied().unwrap_or(0))
+    }
+
+    /// The same for a job that has made no version, besides what the version in its way holds.
+    fn linked_apart(&self, id: JobId) -> u64 {
+        self.linked_bytes(id).saturating_sub(self.replaced_bytes(&self.jobs[&id].submission))
+    }
+
     /// About what one copy of a job's kept stages takes.
     fn kept_bytes(&self, id: JobId) -> u64 {
         let (job, work) = (&self.jobs[&id], &self.reusable[&id]);
@@ -65,12 +82,14 @@ impl State {
             written.map_or(0, |bytes| bytes / u64::from(self.copies)).max(work.reservation.bytes);
         match &job.state {
             _ if work.stages == 0 => 0,
-            _ if matches!(work.purpose, Purpose::Resubmit) => all,
-            JobState::Committed(version) => all.saturating_sub(match job.submission.protect {
-                Protect::Parity => version.charge(),
-                _ => version.stored_bytes,
-            }),
-            _ => all,
+            _ if matches!(work.purpose, Purpose::Resubmit) => all + self.linked_apart(id),
+            JobState::Committed(version) => {
+                (all + self.linked_bytes(id)).saturating_sub(match job.submission.protect {
+                    Protect::Parity => version.charge(),
+                    _ => version.stored_bytes,
+                })
+            }
+            _ => all + self.linked_apart(id),
         }
     }
 }

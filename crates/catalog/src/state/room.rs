@@ -25,6 +25,9 @@ pub(super) struct Reservation {
     pub bytes: u64,
     /// The [`capacity`](State::capacity) when it began.
     capacity: u64,
+    /// What it is known to have linked from earlier work, which it then keeps on the disks.
+    #[serde(default)]
+    pub linked: u64,
 }
 
 fn with_slack(quota: u64) -> u64 {
@@ -91,12 +94,12 @@ impl State {
                 ));
             }
         }
-        let Some(disks) = disks else { return Ok(Reservation { bytes, capacity: 0 }) };
+        let Some(disks) = disks else { return Ok(Reservation { bytes, capacity: 0, linked: 0 }) };
         let room = self.room(disks);
         let written = if bytes > room { self.left_by_last_try(job, disks).min(bytes) } else { 0 };
         let rest = bytes - written;
         ensure!(rest <= room, Full, "{}", self.shortage(&job.user, rest, disks));
-        Ok(Reservation { bytes, capacity: self.capacity(disks) + written })
+        Ok(Reservation { bytes, capacity: self.capacity(disks) + written, linked: 0 })
     }
 
     /// The room for the versions of a backup that have yet to commit, with what their jobs have
@@ -120,7 +123,7 @@ impl State {
                 && self.jobs[id].submission.output == job.output
         });
         tries.next().filter(|_| job.reuse).map_or(0, |(_, work)| {
-            let Reservation { bytes, capacity } = work.reservation;
+            let Reservation { bytes, capacity, .. } = work.reservation;
             bytes.min(capacity.saturating_sub(self.capacity(disks)))
         })
     }

@@ -102,7 +102,9 @@ impl Costs {
         let output = &job.program.output;
         let mut total = self.account.counts();
         self.reports.values().for_each(|report| total.merge(&report.counts));
-        total.add(Counter::BrickBytesWritten, super::quota::one_copy(&self.reports));
+        let [written, linked] = super::quota::one_copy(&self.reports);
+        total.add(Counter::BrickBytesWritten, written);
+        total.add(Counter::BrickBytesLinked, linked);
         total.add(Counter::ChunksTotal, output.chunk_count());
         total.add(Counter::ChunksComputed, computed);
         total.add(Counter::ChunksReused, reused);

@@ -15,14 +15,16 @@ use crate::{
 /// Keeps the catalog told of what a job has stored. It ends only if that does not fit, with the
 /// refusal and the job's costs so far.
 pub async fn until_exceeded(catalog: &Catalog, job: JobId, handle: &JobHandle) -> (Error, Stats) {
-    let mut counted = 0;
+    let mut counted = [0; 2];
     loop {
         sleep(timeouts::JOB_POLL).await;
         let Some(inspection) = handle.look(false).await else { continue };
-        let bytes = Counters::from_stats(&inspection.stats.counts).get(Counter::BrickBytesWritten);
-        if bytes > counted {
-            match catalog.count_stored(job, bytes).await {
-                Ok(()) => counted = bytes,
+        let counts = Counters::from_stats(&inspection.stats.counts);
+        let [bytes, linked] =
+            [Counter::BrickBytesWritten, Counter::BrickBytesLinked].map(|it| counts.get(it));
+        if bytes > counted[0] || linked > counted[1] {
+            match catalog.count_stored(job, bytes, linked).await {
+                Ok(()) => counted = [bytes, linked],
                 Err(refusal) if refusal.kind == ErrorKind::Full => {
                     return (refusal, inspection.stats);
                 }
@@ -32,18 +34,20 @@ pub async fn until_exceeded(catalog: &Catalog, job: JobId, handle: &JobHandle) -
     }
 }
 
-/// What one copy of a job's stages takes so far. Each shard counts once, however many nodes make it:
-/// as on the replica that is furthest with it and shares the most, or on a substitute if none has begun.
-pub fn one_copy(reports: &BTreeMap<(RunId, NodeId), Report>) -> u64 {
+/// What one copy of a job's stages has written, and has linked. Each shard counts once, however many
+/// nodes make it: as on the replica that is furthest with it and shares the most, or on a substitute if none has begun.
+pub fn one_copy(reports: &BTreeMap<(RunId, NodeId), Report>) -> [u64; 2] {
     let mut shards = BTreeMap::new();
     for ((run, _), report) in reports {
         for (shard, written) in &report.written {
-            let rank = (written.is_replica, written.bricks, Reverse(written.bytes));
+            let rank = (written.is_replica, written.bricks, Reverse(written.bytes), written.linked);
             let best = shards.entry((run.stage, shard)).or_insert(rank);
             *best = rank.max(*best);
         }
     }
-    shards.into_values().map(|(_, _, Reverse(bytes))| bytes).sum()
+    shards
+        .into_values()
+        .fold([0; 2], |sum, (_, _, Reverse(bytes), linked)| [sum[0] + bytes, sum[1] + linked])
 }
 
 #[cfg(test)]
@@ -56,10 +60,10 @@ mod tests {
     fn charge(nodes: &[(bool, u64, u64)]) -> u64 {
         let run = RunId { stage: StageId { job: JobId(1), index: 0 }, attempt: 0, variant: 0 };
         let reports = nodes.iter().zip(0..).map(|(&(is_replica, bricks, bytes), node)| {
-            let written = [(0, Written { is_replica, bricks, bytes })].into();
+            let written = [(0, Written { is_replica, bricks, bytes, linked: 0 })].into();
             ((run, NodeId(node)), Report { written, ..Report::default() })
         });
-        one_copy(&reports.collect())
+        one_copy(&reports.collect())[0]
     }
 
     #[test]

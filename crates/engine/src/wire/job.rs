@@ -215,6 +215,8 @@ pub struct Written {
     pub bricks: u64,
     /// What a quota charges for them, besides what they share with earlier work.
     pub bytes: u64,
+    /// The same for what they share.
+    pub linked: u64,
 }
 
 /// How hard a node has worked since a run began there.

@@ -26,21 +26,26 @@ pub(crate) struct CountPart {
     pub job: JobId,
     pub part: BrickId,
     pub bytes: u64,
+    /// All that a job has linked.
+    #[serde(default)]
+    pub linked: u64,
 }
 
 impl CountPart {
     /// What the upload takes with this part, unless there is nothing to record.
     pub fn new_total(&self, state: &State) -> Result<Option<u64>> {
-        let Self { job, part, bytes } = self;
+        let Self { job, part, bytes, linked } = self;
         let Some(running) = state.running.get(job) else { return Ok(None) };
         let submission = &state.jobs[job].submission;
         let (user, counted) = (&submission.user, running.parts.bytes.get(part).unwrap_or(&0));
-        let quota = state.quota(user).filter(|_| !submission.is_admin && bytes > counted);
+        let has_linked = *linked > running.reservation.linked.max(state.replaced_bytes(submission));
+        let quota =
+            state.quota(user).filter(|_| !submission.is_admin && (bytes > counted || has_linked));
         let Some(quota) = quota else { return Ok(None) };
 
-        let total = running.parts.total_bytes + (bytes - counted);
+        let total = running.parts.total_bytes + bytes.saturating_sub(*counted);
         let promised = running.reservation.bytes;
-        if total <= promised && !submission.is_upload() {
+        if total <= promised && !submission.is_upload() && !has_linked {
             return Ok(None);
         }
         let what = if submission.is_upload() {
@@ -50,7 +55,9 @@ impl CountPart {
         };
         let taken = state.account(user).bytes.saturating_add(state.reserved_by(user) - promised);
         ensure!(
-            total <= promised || taken.saturating_add(total) <= with_slack(quota),
+            total <= promised
+                || bytes <= counted
+                || taken.saturating_add(total) <= with_slack(quota),
             Full,
             "{what} than expected: it takes {} so far, and {user:?} has {} \
              left for it of a quota of {}; {}",
@@ -69,7 +76,9 @@ impl Write for CountPart {
     fn apply(self, state: &mut State, _: u64) -> Result<()> {
         let Some(total) = self.new_total(state)? else { return Ok(()) };
         let running = state.running.get_mut(&self.job).expect("only a running job has a total");
-        running.parts.bytes.insert(self.part, self.bytes);
+        let counted = running.parts.bytes.entry(self.part).or_default();
+        *counted = self.bytes.max(*counted);
+        running.reservation.linked = running.reservation.linked.max(self.linked);
         running.parts.total_bytes = total;
         running.reservation.bytes = running.reservation.bytes.max(total);
         Ok(())

@@ -141,6 +141,20 @@ fn a_job_that_lacked_room_keeps_its_work_and_is_not_tried_again_without_room() {
 }
 
 #[test]
+fn what_a_cancelled_job_has_linked_counts_against_the_work_that_it_keeps() {
+    let mut state = State::with_users();
+    let source = state.create("a", &[[1, 2, 3]]);
+    state.set_quota("ann".into(), Some(Some(2400))).unwrap();
+    for (request, linked, is_kept) in [("few", 100, true), ("many", 3000, false)] {
+        let job = state.start(derivation(request, &source, "b")).unwrap().id;
+        let part = halocline_core::BrickId(0);
+        state.run(change::CountPart { job, part, bytes: 0, linked }).unwrap();
+        state.run(change::Cancel { job, user: user("ann") }).unwrap();
+        assert_eq!(state.reusable.contains_key(&job), is_kept);
+    }
+}
+
+#[test]
 fn a_source_that_is_unused_or_small_does_not_free_an_output_from_the_policy() {
     let mut state = State::with_users();
     let [own, other] = ["own", "other"].map(|name| state.create(name, &[[1, 2, 3]]));

@@ -240,12 +240,12 @@ fn open_uploads_share_a_quota_by_their_true_sizes_and_a_repeated_part_counts_onc
         (other, 0, 201, Some(Full), 550),
     ];
     for (job, part, bytes, refusal, reserved) in parts {
-        let outcome = state.run(change::CountPart { job, part: BrickId(part), bytes });
+        let outcome = state.run(change::CountPart { job, part: BrickId(part), bytes, linked: 0 });
         assert_eq!((kind(outcome), state.reserved_by("ann")), (refusal, reserved));
     }
     state.run(change::Cancel { job: one, user: user("ann") }).unwrap();
     for job in [one, other] {
-        state.run(change::CountPart { job, part: BrickId(0), bytes: 201 }).unwrap();
+        state.run(change::CountPart { job, part: BrickId(0), bytes: 201, linked: 0 }).unwrap();
     }
     assert_eq!(state.reserved_by("ann"), 201);
 }

@@ -239,7 +239,7 @@ impl History {
     fn begin_upload(&mut self) {
         let input = Input::Fresh(placement());
         let job = self.submit(Submission { user: "bob".into(), input, ..upload("open", "salt") });
-        self.run(change::CountPart { job, part: BrickId(0), bytes: 300 });
+        self.run(change::CountPart { job, part: BrickId(0), bytes: 300, linked: 0 });
     }
 
     fn set_desired_state(&mut self, id: u64, desired_state: DesiredState) {

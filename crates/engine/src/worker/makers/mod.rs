@@ -140,14 +140,16 @@ impl Maker {
         let is_replica = routes.is_stored_here(shard.index);
         progress.note_written(shard.index, |written| written.is_replica = is_replica);
         let made = self.make_anew(shard, brick).await?;
-        let bytes = made.size.stored - made.size.shared;
-        let charge = stripes.of(shard.index).map_or(bytes, |plan| {
-            let members = plan.stripe.members.len() as u64;
-            charge_for(0, bytes + bytes * Stripe::PARITIES as u64 / members)
-        });
+        let charge = |bytes| {
+            stripes.of(shard.index).map_or(bytes, |plan| {
+                let members = plan.stripe.members.len() as u64;
+                charge_for(0, bytes + bytes * Stripe::PARITIES as u64 / members)
+            })
+        };
         progress.note_written(shard.index, |written| {
             written.bricks += 1;
-            written.bytes += charge;
+            written.bytes += charge(made.size.stored - made.size.shared);
+            written.linked += charge(made.size.shared);
         });
         self.context.progress.note_made(brick, made.clone());
         Ok(made)
