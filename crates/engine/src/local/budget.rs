@@ -281,6 +281,18 @@ mod tests {
         assert!(memory.inputs.all.try_reserve(12 << 20).is_some(), "small jobs have room too");
     }
 
+    /// An open bug: each use has a budget of its own, and those add up to more than there is.
+    #[tokio::test]
+    #[should_panic(expected = "more than the limit")]
+    async fn reservations_of_all_kinds_together_stay_within_the_limit() {
+        let memory = Memory::divide(512 << 20);
+        let all = [&memory.clients, &memory.kept_tiles, &memory.rows, &memory.buffers.all];
+        let held = all.map(|it| it.try_reserve(it.bytes()));
+        let bytes: u64 = all.map(Budget::reserved).iter().sum();
+        assert!(bytes <= memory.bytes, "more than the limit is reserved");
+        drop(held);
+    }
+
     #[tokio::test]
     async fn reservations_of_any_kind_leave_less_unreserved() {
         let memory = Memory::divide(16 << 20);
