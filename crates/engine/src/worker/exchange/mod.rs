@@ -78,7 +78,9 @@ use super::{
 use crate::{
     crosscheck::{CrossCheck, Role},
     local::Reservation,
-    wire::{GetHalo, GetPartial, HaloReply, HaloTimes, LostShards, PackedPartial, Subject, Term, Tree},
+    wire::{
+        GetHalo, GetPartial, HaloReply, HaloTimes, LostShards, PackedPartial, Subject, Term, Tree,
+    },
 };
 
 /// One run's exchange.
