@@ -106,7 +106,11 @@ pub async fn prepare(
         let (length, json, output) = (json.len(), json.clone(), output.map(String::from));
         let task =
             Task::Plan { user: user.into(), json, output: output.clone(), pins, detail: None };
-        task.confirm(api, prepare_on(api, &api.room.own, user, (plan, length), output, opened, false)).await
+        task.confirm(
+            api,
+            prepare_on(api, &api.room.own, user, (plan, length), output, opened, false),
+        )
+        .await
     };
     let recall = |&(name, number): &(&str, Option<u64>)| api.catalog().recall(name, number?);
     if let Some(recalled) = asked(plan)?.iter().map(recall).collect() {
@@ -162,7 +166,8 @@ pub async fn repeat(
     let opened = try_join_all(pins.iter().map(|pin| pin.open(api))).await?;
     let with_labels = detail.is_some_and(|detail| detail.labels);
     let (prepared, hash) =
-        prepare_on(api, &api.room.witness, user, (&plan, length), output, opened, with_labels).await?;
+        prepare_on(api, &api.room.witness, user, (&plan, length), output, opened, with_labels)
+            .await?;
     match detail {
         None => Ok(hash),
         Some(detail) => Ok(answer(prepared, detail).await?.1),
@@ -214,11 +219,16 @@ async fn prepare_on(
                 is_late.set(start.elapsed() > limit);
                 !is_late.get() && !caller.is_closed()
             };
-            let calculation =
-                match halocline_planner::plan_while(&sources, &steps, copies, output.as_deref(), &is_wanted) {
-                    Err(_) if is_late.get() => return Ok(ControlFlow::Continue((versions, steps))),
-                    made => made?,
-                };
+            let calculation = match halocline_planner::plan_while(
+                &sources,
+                &steps,
+                copies,
+                output.as_deref(),
+                &is_wanted,
+            ) {
+                Err(_) if is_late.get() => return Ok(ControlFlow::Continue((versions, steps))),
+                made => made?,
+            };
             let Calculation { formulas, output, labels, .. } = &calculation;
             let hash = Digest::of_value(&(hash_as_json(&steps), formulas, output, labels));
             Result::<_>::Ok(ControlFlow::Break((
