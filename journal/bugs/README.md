@@ -12,33 +12,33 @@ The rows' parts are deletion and rollback (1), votes and commits (2), placement 
 | 1.5 | Fixed | [interrupted-recovery-cast-out-nodes](interrupted-recovery-cast-out-nodes.md), [recovery-rested-on-one-disk](recovery-rested-on-one-disk.md) |  |
 | 1.6 | Fixed | [archives-expired-or-lost-their-guard](archives-expired-or-lost-their-guard.md) | `restore` can need `--overwrite` |
 | 1.7 | Fixed | [recovery-needed-free-space](recovery-needed-free-space.md) |  |
-| 1.8 | Partly fixed | [twin-at-the-same-address](twin-at-the-same-address.md), [node-began-beneath-its-mounts](node-began-beneath-its-mounts.md), [node-missed-an-abandoned-move](node-missed-an-abandoned-move.md) | A node with one folder can still start beneath its mount |
+| 1.8 | Partly fixed | [twin-at-the-same-address](twin-at-the-same-address.md), [node-began-beneath-its-mounts](node-began-beneath-its-mounts.md), [node-missed-an-abandoned-move](node-missed-an-abandoned-move.md), [lone-folder-began-beneath-its-mount](lone-folder-began-beneath-its-mount.md), [newcomer-displaced-a-live-node](newcomer-displaced-a-live-node.md) | A twin of the leader is not refused |
 | 2.1 | Fixed | [losses-excused-votes](losses-excused-votes.md) | Jobs are slower while a node is down |
 | 2.2 | Fixed | [copies-counted-as-votes](copies-counted-as-votes.md) | Nothing from 0.4.0 is reused |
 | 2.3 | Fixed | [substitutes-crowded-a-rack](substitutes-crowded-a-rack.md) | A job waits for a slow rack: 20 s against 2 s, with one rack's disks hung |
 | 2.4 | Fixed | [commit-cited-a-failed-disk](commit-cited-a-failed-disk.md) |  |
 | 2.5 | Fixed | [node-that-cannot-call-out-held-up-halos](node-that-cannot-call-out-held-up-halos.md) |  |
-| 2.6 | Partly fixed | [silent-nodes-kept-a-lost-job-running](silent-nodes-kept-a-lost-job-running.md) | It took 54 s to fail on a loaded machine |
+| 2.6 | Fixed | [silent-nodes-kept-a-lost-job-running](silent-nodes-kept-a-lost-job-running.md), [lost-cells-were-found-by-asking](lost-cells-were-found-by-asking.md) | The list of chunks covers whole bricks |
 | 2.7 | Fixed | [cancelled-work-was-missed](cancelled-work-was-missed.md), [lone-holders-work-was-missed](lone-holders-work-was-missed.md) |  |
 | 2.8 | Fixed | [jobs-kept-old-addresses](jobs-kept-old-addresses.md) |  |
 | 2.9 | Fixed | [uncallable-node-confirmed-parts](uncallable-node-confirmed-parts.md) |  |
-| 2.10 | Open |  | Not tried |
+| 2.10 | Partly fixed | [pruned-base-refused-an-append](pruned-base-refused-an-append.md), [readers-were-sent-to-retired-nodes](readers-were-sent-to-retired-nodes.md) | The trial restore is open. Leaving out nodes that the leader does not hear was not enough |
 | 3.1 | Fixed | [drain-crashes-every-leader](drain-crashes-every-leader.md) |  |
 | 3.2 | Fixed | [stripes-crowded-in-a-rack](stripes-crowded-in-a-rack.md) | More disk, until a stripe fits |
 | 3.3 | Fixed | [losses-wait-for-repair](losses-wait-for-repair.md), [damage-met-and-not-reported](damage-met-and-not-reported.md) | A roll call tests disks |
-| 3.4 | Fixed | [commit-ignored-drains-and-reservations](commit-ignored-drains-and-reservations.md) | A drain does not wait for a substitute, but no commit counts it |
+| 3.4 | Fixed | [commit-ignored-drains-and-reservations](commit-ignored-drains-and-reservations.md), [drain-finished-under-a-substitute](drain-finished-under-a-substitute.md) |  |
 | 3.5 | Fixed | [damage-in-different-copies](damage-in-different-copies.md), [places-given-to-unfit-nodes](places-given-to-unfit-nodes.md), [lost-shards-starve-repair](lost-shards-starve-repair.md), [silence-counted-by-each-leader](silence-counted-by-each-leader.md), [suspect-never-drained](suspect-never-drained.md) |  |
 | 3.6 | Fixed | [thin-brick-not-rebuilt](thin-brick-not-rebuilt.md) |  |
-| 3.7 | Fixed | [room-was-added-up-over-disks](room-was-added-up-over-disks.md) | New voters are still chosen by summed room |
+| 3.7 | Fixed | [room-was-added-up-over-disks](room-was-added-up-over-disks.md), [voters-chosen-by-summed-room](voters-chosen-by-summed-room.md) |  |
 | 3.8 | Fixed | [shared-files-became-copies](shared-files-became-copies.md) |  |
-| 3.9 | Partly fixed | [one-disk-stopped-a-start](one-disk-stopped-a-start.md) | A failed disk beside a full one is open. Falling back to an older catalog was rejected, since it could lose commits |
-| 3.10, 3.11 | Partly fixed | [places-given-to-unfit-nodes](places-given-to-unfit-nodes.md) | A dead node's drain and parity in reruns were not tried |
+| 3.9 | Fixed | [one-disk-stopped-a-start](one-disk-stopped-a-start.md), [full-disk-kept-a-failed-one-in-use](full-disk-kept-a-failed-one-in-use.md) | A lone voter is not covered |
+| 3.10, 3.11 | Fixed | [places-given-to-unfit-nodes](places-given-to-unfit-nodes.md), [dead-nodes-drain-skipped-a-check](dead-nodes-drain-skipped-a-check.md), [rerun-after-an-append-dropped-parity](rerun-after-an-append-dropped-parity.md), [shared-parity-was-charged-again](shared-parity-was-charged-again.md) |  |
 | 4.1 | Fixed | [backup-shared-a-damaged-file](backup-shared-a-damaged-file.md), [backup-had-holes-from-another-mount](backup-had-holes-from-another-mount.md), [backup-wrote-a-record-too-large-to-read](backup-wrote-a-record-too-large-to-read.md), [restore-was-refused-on-equal-disks](restore-was-refused-on-equal-disks.md) | Each backup reads a copy of everything, and has format 2 |
 | 4.2 | Fixed | [restore-reported-versions-that-were-gone](restore-reported-versions-that-were-gone.md), [restore-had-no-record](restore-had-no-record.md), [restore-of-a-backup-reused-numbers](restore-of-a-backup-reused-numbers.md) | Version numbers have thirteen digits after a restore |
 | 4.3 | Fixed | [backup-failed-when-two-wrote-one-file](backup-failed-when-two-wrote-one-file.md) |  |
 | 4.4 | Fixed | [one-node-failed-a-restore](one-node-failed-a-restore.md), [stalled-mount-hung-a-backup](stalled-mount-hung-a-backup.md) |  |
 | 4.5 | Fixed | [prune-failed-a-restore](prune-failed-a-restore.md), [backup-copied-all-after-an-append](backup-copied-all-after-an-append.md) |  |
-| 5.1 | Partly fixed | [dataset-mixed-two-writes](dataset-mixed-two-writes.md) | A repeat after a kill doubled steps in one run of two. The guess is a kill between the removal of the command's note and its exit |
+| 5.1 | Fixed | [dataset-mixed-two-writes](dataset-mixed-two-writes.md), [append-killed-as-it-ended](append-killed-as-it-ended.md) | Without times or a key, only the first repeat by the command line is refused |
 | 5.2 | Fixed | [dataset-had-several-sources](dataset-had-several-sources.md) |  |
 | 5.3 | Fixed | [record-was-taken-for-an-array](record-was-taken-for-an-array.md) | Writes from 0.4.0 or a backup cannot be opened by number |
 | 5.4 | Fixed | [append-ignored-the-record](append-ignored-the-record.md) |  |
@@ -53,7 +53,7 @@ The rows' parts are deletion and rollback (1), votes and commits (2), placement 
 | 6.5 | Fixed | [spans-were-shown-as-dates](spans-were-shown-as-dates.md) |  |
 | 6.6, 6.8 | Fixed | [assign-coords-added-a-dimension](assign-coords-added-a-dimension.md), [python-calls-did-something-else](python-calls-did-something-else.md) |  |
 | 6.7 | Fixed | [regridder-applied-another-grids-weights](regridder-applied-another-grids-weights.md), [bins-rounded-large-integers](bins-rounded-large-integers.md) |  |
-| 6.9, 6.10 | Partly fixed | [same-times-in-another-form-were-refused](same-times-in-another-form-were-refused.md) | Bounds from another origin, and steps on `latest`, are open |
+| 6.9, 6.10 | Fixed | [same-times-in-another-form-were-refused](same-times-in-another-form-were-refused.md), [append-refused-bounds-from-another-origin](append-refused-bounds-from-another-origin.md), [latest-refused-groups-of-dates-and-map](latest-refused-groups-of-dates-and-map.md), [missing-time-refused-by-integers](missing-time-refused-by-integers.md) | Integers take no `NaT` |
 | 7.1 | Fixed | [files-joined-in-the-order-of-answers](files-joined-in-the-order-of-answers.md) |  |
 | 7.2 | Fixed | [unchanging-etags-gave-old-cells](unchanging-etags-gave-old-cells.md), [errors-were-taken-for-absence](errors-were-taken-for-absence.md) |  |
 | 7.3 | Fixed | [grid-mappings-were-not-compared](grid-mappings-were-not-compared.md), [other-quantities-counted-as-the-same](other-quantities-counted-as-the-same.md), [large-ids-were-compared-as-floats](large-ids-were-compared-as-floats.md) |  |
@@ -61,27 +61,33 @@ The rows' parts are deletion and rollback (1), votes and commits (2), placement 
 | 7.5 | Fixed | [export-replaced-or-exposed-a-file](export-replaced-or-exposed-a-file.md) |  |
 | 7.6 | Fixed | [one-location-held-up-the-others](one-location-held-up-the-others.md) |  |
 | 7.7 | Fixed | [ordinary-stores-were-refused](ordinary-stores-were-refused.md) |  |
-| 8.1 | Partly fixed | [whole-tree-was-asked-for-at-once](whole-tree-was-asked-for-at-once.md), [gathers-were-sized-one-by-one](gathers-were-sized-one-by-one.md), [bins-held-every-keys-line](bins-held-every-keys-line.md) | One long chunk still exhausts memory. The histogram with seven keys is refused |
-| 8.2 | Fixed | [job-escaped-its-quota](job-escaped-its-quota.md) | It caused the regression with quotas below |
-| 8.3 | Partly fixed | [plans-had-no-turns](plans-had-no-turns.md), [track-of-points-froze-the-nodes](track-of-points-froze-the-nodes.md) | `interp` along a track is open. Moving its estimate to the computing threads gained nothing |
-| 8.4 to 8.7 | Open |  | Not tried, but for a guard against the planner's panic. The scripts of a thinned array's trend and of a first exceedance pass. None of those three has a test |
+| 8.1 | Fixed | [whole-tree-was-asked-for-at-once](whole-tree-was-asked-for-at-once.md), [gathers-were-sized-one-by-one](gathers-were-sized-one-by-one.md), [bins-held-every-keys-line](bins-held-every-keys-line.md), [long-chunk-was-asked-for-backwards](long-chunk-was-asked-for-backwards.md), [lines-spanned-only-whole-dimensions](lines-spanned-only-whole-dimensions.md) | An outer product, found later, is open |
+| 8.2 | Fixed | [job-escaped-its-quota](job-escaped-its-quota.md), [rerun-was-charged-for-substitutes](rerun-was-charged-for-substitutes.md), [work-over-the-quota-was-dropped-at-once](work-over-the-quota-was-dropped-at-once.md), [kept-work-grew-by-links](kept-work-grew-by-links.md) |  |
+| 8.3 | Partly fixed | [plans-had-no-turns](plans-had-no-turns.md), [track-of-points-froze-the-nodes](track-of-points-froze-the-nodes.md), [slow-plans-took-all-the-turns](slow-plans-took-all-the-turns.md) | `interp` along a track still stalls nodes as it starts |
+| 8.4 to 8.7 | Fixed | [totals-in-flight-were-in-no-budget](totals-in-flight-were-in-no-budget.md), [stages-held-unbounded-halos](stages-held-unbounded-halos.md), [listing-read-fixed-variables-whole](listing-read-fixed-variables-whole.md), [long-jobs-held-all-the-inputs](long-jobs-held-all-the-inputs.md), [queue-hid-jobs-that-had-room](queue-hid-jobs-that-had-room.md), [job-failed-in-the-queue](job-failed-in-the-queue.md), [moves-multiplied-operators](moves-multiplied-operators.md), [long-lines-read-their-source-again](long-lines-read-their-source-again.md) | Some plans have more stages. The budgets still add up to more than `--memory` |
 | 8.8 | Fixed | [repeated-request-revived-a-url](repeated-request-revived-a-url.md) |  |
 | A table's tiles were unchecked | Fixed | [tables-trusted-a-cut-tile](tables-trusted-a-cut-tile.md) |  |
-| `verify` ignored further copies | Fixed | [verify-ignores-further-copies](verify-ignores-further-copies.md) | Quotas still do |
-| The dashboard, and the other known issues of 0.4.0 | Open |  | Not tried. Only those marked *tested* in the README have tests |
+| `verify` ignored further copies | Fixed | [verify-ignores-further-copies](verify-ignores-further-copies.md) | Quotas still do, [by choice](../further-copies-and-quotas.md) |
+| The dashboard | Fixed | [dashboard-faults](dashboard-faults.md) |  |
+| The other known issues of 0.4.0 | Partly fixed | [sound-nodes-followed-old-disks](sound-nodes-followed-old-disks.md), [founders-lost-disk-stopped-a-new-cluster](founders-lost-disk-stopped-a-new-cluster.md), [backup-did-not-mend-a-damaged-file](backup-did-not-mend-a-damaged-file.md), [lost-call-delayed-a-backup](lost-call-delayed-a-backup.md), [failed-removal-left-a-file](failed-removal-left-a-file.md), [deadly-shard-spread](deadly-shard-spread.md), [commit-cited-a-node-that-had-just-gone](commit-cited-a-node-that-had-just-gone.md), [hung-job-ran-for-16-hours](hung-job-ran-for-16-hours.md), [packed-read-blamed-the-replicas](packed-read-blamed-the-replicas.md), [export-renamed-a-keys-coordinate](export-renamed-a-keys-coordinate.md), [dataset-refused-a-scalar-step-and-a-listed-coordinate](dataset-refused-a-scalar-step-and-a-listed-coordinate.md) | The README lists the rest. SZIP, and scale-offset with LZF, did not fail on 26 files |
 
 ## Later finds
 
 | Finder | State | Files | What is left |
 |---|---|---|---|
-| The tester of the core | Six are fixed | [damage-met-and-not-reported](damage-met-and-not-reported.md), [returning-node-trusted-unread](returning-node-trusted-unread.md), [damage-in-different-copies](damage-in-different-copies.md), [losses-excused-votes](losses-excused-votes.md), [resubmit-replaced-a-later-archive](resubmit-replaced-a-later-archive.md), [one-node-called-a-job-invalid](one-node-called-a-job-invalid.md) | Dropped large packets and a spoiled attempt's bricks were not tried |
+| The tester of the core | Fixed, but for a wrong total that fails a job, which was not reproduced again | [damage-met-and-not-reported](damage-met-and-not-reported.md), [returning-node-trusted-unread](returning-node-trusted-unread.md), [damage-in-different-copies](damage-in-different-copies.md), [losses-excused-votes](losses-excused-votes.md), [resubmit-replaced-a-later-archive](resubmit-replaced-a-later-archive.md), [one-node-called-a-job-invalid](one-node-called-a-job-invalid.md), [spoiled-bricks-stayed](spoiled-bricks-stayed.md), [dropped-large-packets](dropped-large-packets.md), [resubmit-replaced-a-restored-archive](resubmit-replaced-a-restored-archive.md) |  |
 | The tester of clients | All nine are fixed | [append-denied-its-own-commit](append-denied-its-own-commit.md), [restarting-append-was-called-failed](restarting-append-was-called-failed.md), [lost-output-was-a-success](lost-output-was-a-success.md), [upload-hid-its-fill](upload-hid-its-fill.md), [job-in-place-dropped-the-key](job-in-place-dropped-the-key.md), [flags-in-other-forms-were-not-compared](flags-in-other-forms-were-not-compared.md), [unnamed-result-was-exported-hidden](unnamed-result-was-exported-hidden.md), [unreadable-labels-became-alike](unreadable-labels-became-alike.md) |  |
-| The tester of upkeep | Eight are fixed | [outage-ended-the-retention](outage-ended-the-retention.md), [restore-took-a-datasets-record-alone](restore-took-a-datasets-record-alone.md), [overwrite-unshared-older-versions](overwrite-unshared-older-versions.md), [restore-of-a-backup-reused-numbers](restore-of-a-backup-reused-numbers.md), [delete-took-a-version-for-purge](delete-took-a-version-for-purge.md), [restore-stored-an-undo-twice](restore-stored-an-undo-twice.md), [up-skipped-two-checks](up-skipped-two-checks.md) | The charge after two undos was not tried |
+| The tester of upkeep | All are fixed | [outage-ended-the-retention](outage-ended-the-retention.md), [restore-took-a-datasets-record-alone](restore-took-a-datasets-record-alone.md), [overwrite-unshared-older-versions](overwrite-unshared-older-versions.md), [restore-of-a-backup-reused-numbers](restore-of-a-backup-reused-numbers.md), [delete-took-a-version-for-purge](delete-took-a-version-for-purge.md), [restore-stored-an-undo-twice](restore-stored-an-undo-twice.md), [up-skipped-two-checks](up-skipped-two-checks.md), [second-undo-charged-twice](second-undo-charged-twice.md) |  |
 | The tester of the fixes for files and labels | All fifteen are fixed | [regressions-of-the-fixes-for-labels](regressions-of-the-fixes-for-labels.md) |  |
-| The tester of the fixes for the core | One is fixed | [restore-of-a-backup-reused-numbers](restore-of-a-backup-reused-numbers.md) | A regression is open: a rerun beside a dead node is charged for its substitutes. Counting only the planned replicas' bricks has not been tried |
-| The tester of the fixes for datasets | Five regressions are open | | An undo drops steps that were appended by variable, and an older record cannot be restored. Noting the variables' versions when a record is superseded should end both. Two spellings of a unit, and an append after a fixed variable's removal, are refused. A failed `store` loses its finished drafts |
-| The second tester of clients | Seven of nine are fixed | [times-lost-their-units-in-arithmetic](times-lost-their-units-in-arithmetic.md) | A dropped key, and catching up. The fixes cause two refusals, of `polyval` and of lazy dates |
-| The second testers of the core and of upkeep | All eight are open | | Some have [drafts](../drafts/README.md) |
+| The tester of the fixes for the core | Both are fixed | [restore-of-a-backup-reused-numbers](restore-of-a-backup-reused-numbers.md), [rerun-was-charged-for-substitutes](rerun-was-charged-for-substitutes.md) |  |
+| The tester of the fixes for datasets | All five are fixed | [undo-dropped-steps-of-single-variables](undo-dropped-steps-of-single-variables.md), [dataset-compared-units-as-text](dataset-compared-units-as-text.md), [append-opened-the-whole-dataset](append-opened-the-whole-dataset.md), [failed-store-dropped-its-work](failed-store-dropped-its-work.md) |  |
+| The second tester of clients | All nine are fixed | [times-lost-their-units-in-arithmetic](times-lost-their-units-in-arithmetic.md), [job-in-place-kept-only-its-first-operands-key](job-in-place-kept-only-its-first-operands-key.md), [pad-refused-keep-attrs](pad-refused-keep-attrs.md) |  |
+| The second testers of the core and of upkeep | All but the leader's twin are fixed | [copies-taken-back-unread](copies-taken-back-unread.md), [append-to-one-variable-shifted-rows](append-to-one-variable-shifted-rows.md), [dataset-committed-on-lost-copies](dataset-committed-on-lost-copies.md), [wrong-refuser-was-not-named](wrong-refuser-was-not-named.md), [ttls-of-a-datasets-variables](ttls-of-a-datasets-variables.md), [purge-left-a-killed-appends-drafts](purge-left-a-killed-appends-drafts.md), [missing-pack-of-format-1-stayed-missing](missing-pack-of-format-1-stayed-missing.md), [upgrade-kept-no-room-for-a-recovery](upgrade-kept-no-room-for-a-recovery.md) |  |
+| The tester of the fixes for labels | Fixed | [remainders-and-fractions-lost-their-hours](remainders-and-fractions-lost-their-hours.md), [fixes-for-dates-refused-sound-reads](fixes-for-dates-refused-sound-reads.md) |  |
+| The third tester of the core | Nine of ten are fixed | [job-mixed-two-writes-of-a-dataset](job-mixed-two-writes-of-a-dataset.md), [restore-of-an-expired-dataset](restore-of-an-expired-dataset.md), [exchanged-variables-lost-an-append](exchanged-variables-lost-an-append.md), [parts-of-a-dataset-expired-alone](parts-of-a-dataset-expired-alone.md), [administrators-variable-locked-the-owner-out](administrators-variable-locked-the-owner-out.md), [old-copy-went-beside-a-silent-member](old-copy-went-beside-a-silent-member.md), [catching-up-with-other-steps](catching-up-with-other-steps.md), [dropped-draft-was-listed-as-committed](dropped-draft-was-listed-as-committed.md) | The outer product's memory. Nothing seems to bound the totals that wait for a sibling. No code was tried |
+| The third tester of upkeep | All five are fixed | [cancelled-save-zeroed-an-identity](cancelled-save-zeroed-an-identity.md), [ttl-of-a-dataset-was-its-records-alone](ttl-of-a-dataset-was-its-records-alone.md) |  |
+| The third tester of clients, and the tester of its fixes | All but half of one are fixed | [days-in-text-displaced-true-labels](days-in-text-displaced-true-labels.md), [dates-of-stations-hid-those-of-steps](dates-of-stations-hid-those-of-steps.md), [overwritten-store-and-its-permissions](overwritten-store-and-its-permissions.md), [import-passed-over-a-stored-variable-of-dates](import-passed-over-a-stored-variable-of-dates.md) | The grid mapping of a dataset that `put` stored |
+| The developer of votes | Fixed | [purged-source-was-unavailable-for-ever](purged-source-was-unavailable-for-ever.md) |  |
 
 ## What the fixes cost
 
@@ -101,17 +107,17 @@ The first five rows are on the [rig](../rig.md)'s `even`, which checks an eighth
 
 ## Fault tests that were eased
 
-Three simulator scripts failed when the fixes for repair shifted its timing, and were changed. Each needs a replacement that is as strict as it was.
+Three simulator scripts were eased when the fixes for repair shifted its timing. They are strict again: `a_shard_that_kills_its_replicas_fails_its_job`, which had hidden [a bug](deadly-shard-spread.md), `a_reader_or_a_referee_may_be_lost_at_any_step` and `a_dissolved_stripe_is_folded_afresh_while_its_holders_link`.
+Three that held only for their seeds were replaced: `a_total_that_is_asked_of_every_replica_is_still_found_once_by_each`, `the_stretches_of_a_brick_may_be_cut_off_at_every_point` and the script of quiet coordinators.
+The test of a founder's lost disk expects a second `init`, where it had expected no step by the operator.
 
-- `a_shard_that_kills_its_replicas_fails_its_job` accepts a second message. Other seeds and timings have given 55 and 56 deaths against its bound of 54, and nobody has found out why.
-- `a_reader_or_a_referee_may_be_lost_at_any_step` strikes at the sixth claim, since the 21st no longer came.
-- `a_dissolved_stripe_is_folded_afresh_while_its_holders_link` waits for moves to end.
-
-`a_total_that_is_asked_of_every_replica_is_still_found_once_by_each` and `the_stretches_of_a_brick_may_be_cut_off_at_every_point` failed on a trial build whose nodes drew one more random number. They are unchanged, and may hold only for their seeds.
-
-`the_answer_to_a_plan_is_checked_with_two_nodes_down` has six nodes, since with five it had three faults. It should also assert that five refuse the plan.
 The test of two survivors that restart together expects a second `recover`, since what it asserted was row 1.3. The changed script of row 2.2 shows little, because no wrong copy is left to link.
 
 ## Tests that were not seen to fail
 
-These were not run without their fixes: the Rust tests of part 8, the catalog's tests of datasets and backups, and a few each of recovery, repair and disks. The scripts of their bugs were seen to fail on 0.4.0.
+These were not run without their fixes: the Rust tests of part 8, the catalog's tests of datasets and backups, and a few each of recovery, repair, disks and votes. The scripts of their bugs were seen to fail on 0.4.0.
+
+## Promises that the fixes changed
+
+- Work may leave the nodes that have its source to go round a slow one, until three of them have stopped. The manual had denied that, though 0.4.0 did it. Forbidding it left a job waiting for a node that the leader misses.
+- Jobs with large operands may take half of `--memory`, and not a quarter, so that a small one need not wait for another user's huge one.
