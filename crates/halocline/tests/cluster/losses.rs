@@ -190,16 +190,25 @@ async fn nodes_that_were_given_up_for_dead_come_back() {
 
 #[tokio::test]
 async fn no_reader_is_sent_to_a_node_that_has_gone() {
-    let (lab, _) = start("--copies 1 --dead-after 2s").await;
-    let keepers = async || {
-        let parts =
-            lab.client.request_raw("GET", "/v1/arrays/sea/parts?version=1", None, HANG).await;
+    let lab = Lab::start(&format!("--nodes 7 {SMALL_BRICKS} --copies 1 --dead-after 2s")).await;
+    let keepers = async |version: u64| {
+        let target = format!("/v1/arrays/sea/parts?version={version}");
+        let parts = lab.client.request_raw("GET", &target, None, HANG).await;
         let parts: Vec<Part> = serde_json::from_slice(&parts.unwrap()).unwrap();
         Vec::from_iter(parts.iter().flat_map(|it| &it.keepers).map(|url| lab.node_at(url)))
     };
-    let others = lab.nodes_where(|node| !node.voter).await;
-    let gone = keepers().await.into_iter().find(|node| others.contains(node)).unwrap();
+    // An upload passes over nodes that seem silent, and votes may still be moving.
+    let mut found = None;
+    eventually("a node with no vote keeps a part", async || {
+        let version = lab.put("sea", sea(1)).await.info.version;
+        let others = lab.nodes_where(|node| !node.voter).await;
+        let keeper = keepers(version).await.into_iter().find(|node| others.contains(node));
+        found = keeper.map(|node| (version, node));
+        found.is_some()
+    })
+    .await;
+    let (version, gone) = found.unwrap();
     lab.kill(&[gone]).await;
     eventually("it is retired", async || !lab.status().await.dead_nodes.is_empty()).await;
-    eventually("it is not listed", async || !keepers().await.contains(&gone)).await;
+    eventually("it is not listed", async || !keepers(version).await.contains(&gone)).await;
 }
