@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 import warnings
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
@@ -9,6 +10,7 @@ from typing import TYPE_CHECKING
 
 from ._append import key_labels
 from ._files import SURVEY_SECONDS, urls
+from ._native import library
 from ._records import VARIABLES, is_mapping, write_dataset
 from ._session import Json, route
 from .dataset import Dataset
@@ -48,6 +50,7 @@ def put_dataset(client: Client, name: str, dataset: xr.Dataset, options: Json) -
     writes: dict[str, tuple[xr.DataArray, Json]] = {}
     for own in sorted(names, key=lambda it: it not in bounds):
         array = encoded(dataset[own], bounds.get(own), client[f"{name}.{own}"] if dim else None)
+        array = array.assign_attrs(_record_of_mappings(dataset, own))
         try:
             _ = source_of(array, options["valid_range"]).dtype
         except Invalid as cause:
@@ -125,6 +128,16 @@ def import_dataset(
             stacklevel=3,
         )
     return stored
+
+
+def _record_of_mappings(dataset: xr.Dataset, own: str) -> Json:
+    """What an array must remember of the grid mappings that its variable names."""
+    from ._labels import plain  # noqa: PLC0415 - xarray is slow to import.
+
+    named = str(dataset[own].attrs.get("grid_mapping", "")).replace(":", " ").split()
+    mappings = [plain(dataset[it].attrs) for it in named if it in dataset.data_vars]
+    record: Json = json.loads(library().record_of_mappings(json.dumps(mappings).encode()))
+    return record
 
 
 def _as_one_step(client: Client, name: str, step: xr.Dataset, dim: str) -> xr.Dataset:

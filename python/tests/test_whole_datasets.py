@@ -222,6 +222,26 @@ def test_an_append_has_the_grid_mapping_of_the_record(client: Client) -> None:
     assert cells(client, name)["u"] == [3, 3, 9]
 
 
+def test_a_variable_that_was_put_remembers_its_grid_mapping(
+    site: Cluster, client: Client, tmp_path: Path
+) -> None:
+    def zone(meridian: float) -> xr.Dataset:
+        attrs = {"grid_mapping_name": "mercator", "longitude_of_central_meridian": meridian}
+        cells = rows(meridian).u.assign_attrs(grid_mapping="crs")
+        return xr.Dataset({"u": cells, "crs": ((), 0, attrs)})
+
+    client.put(name := fresh(), zone(3))
+    xr.testing.assert_identical(client.dataset(name).compute(), zone(3))
+    zone(9).to_netcdf(other := tmp_path / "9.nc")
+    done = site.run("import", other, f"{name}.u", "--append-dim=obs", check=False)
+    assert "grid mapping has longitude" in done.stderr
+    zone(3).to_netcdf(same := tmp_path / "3.nc")
+    site.run("import", same, f"{name}.u", "--append-dim=obs")
+    client.put(name, zone(3), append_dim="obs")
+    client.put(name, zone(9), append_dim="obs", assume_same=True)
+    assert cells(client, name)["u"] == [3, 3, 3, 9]
+
+
 def test_the_ttl_of_an_append_is_the_whole_datasets(client: Client) -> None:
     client.put(name := fresh(), rows(0).assign(mask=("x", [1])), ttl="1d")
     client.put(name, rows(1), append_dim="obs", ttl="never")

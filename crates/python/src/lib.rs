@@ -9,7 +9,7 @@ use std::{mem::ManuallyDrop, path::PathBuf, process, sync::Arc, time::Duration};
 
 use halocline_client::{Dataset, DatasetWrite, Destination, ExportFormat, retry_conflicts};
 use halocline_core::{Attrs, Canvas, Packing, Region, Result, Step, ensure, error};
-use halocline_formats::Meaning;
+use halocline_formats::{LaterMeanings, Meaning};
 use halocline_protocol::{
     Tiler,
     model::{ArrayInfo, Job, Labels, Part, Ranges},
@@ -22,7 +22,7 @@ use runtime::{exception, run};
 #[pymodule]
 mod _rust {
     #[pymodule_export]
-    use super::{Client, check_scale, until_unmoved};
+    use super::{Client, check_scale, record_of_mappings, until_unmoved};
 }
 
 /// One process's connections to one cluster. Many threads may use it at a time.
@@ -229,6 +229,16 @@ fn until_unmoved(py: Python<'_>, write: Py<PyAny>) -> PyResult<String> {
 fn check_scale(both: &[u8]) -> PyResult<()> {
     let [own, due] = parse::<[Attrs; 2]>(both).map_err(exception)?.map(|it| Meaning::of(None, &it));
     own.check_scale(&due).map_err(exception)
+}
+
+/// The hidden attributes by which an array remembers grid mappings, given those variables' own.
+#[pyfunction]
+fn record_of_mappings(variables: &[u8]) -> PyResult<String> {
+    let variables = parse::<Vec<Attrs>>(variables).map_err(exception)?;
+    let (mut record, mut attrs) = (LaterMeanings::default(), Attrs::new());
+    record.note_variable(Meaning::default().mapped_by(&variables), &Meaning::default());
+    record.write(&mut attrs);
+    Ok(serde_json::to_string(&attrs).expect("plain data always serialises"))
 }
 
 /// The function calls the client in its turn, which may not happen inside a future.

@@ -63,7 +63,7 @@ impl LaterMeanings {
     }
 
     /// Records what a part says of the variable, beyond what the array itself does.
-    pub(crate) fn note_variable(&mut self, part: Meaning, array: &Meaning) {
+    pub fn note_variable(&mut self, part: Meaning, array: &Meaning) {
         self.variable.complete(&part.beyond(array));
     }
 
