@@ -65,6 +65,14 @@ def test_a_very_wide_window_stays_within_the_memory_limit(tmp_path: Path) -> Non
         assert peak_mib(cluster) <= MEMORY_MIB + PROGRAM_MIB
 
 
+def test_the_widest_window_stays_within_the_memory_limit(tmp_path: Path) -> None:
+    with started(tmp_path / "cluster", "--threads", 2, "--memory", "512MiB") as cluster:
+        shape = {"time": 20_000, "lat": 64, "lon": 128}
+        source = halocline.connect(cluster.dir).generate("a", shape, (5000, 64, 128))
+        source.rolling(time=16_384, min_periods=1).mean().submit("b").result(timeout=600)
+        assert peak_mib(cluster) <= 512 + PROGRAM_MIB
+
+
 @pytest.mark.xfail(reason="a line is held whole, whatever the limit", strict=True)
 def test_the_longest_line_stays_within_the_memory_limit(tmp_path: Path) -> None:
     with started(tmp_path / "cluster", "--threads", 1, "--memory", "128MiB") as cluster:

@@ -144,7 +144,7 @@ def test_an_output_far_above_its_estimate_fails_and_is_reused_once_there_is_room
     cluster: Cluster, ann: Client, client: Client, who: str, steps: int
 ) -> None:
     cells = np.random.default_rng(steps).random((steps, 32, 32))
-    flat, noise = client.put(fresh(), 0 * cells, DIMS), client.put(fresh(), cells, DIMS)
+    flat, noise = (client.put(fresh(), it, DIMS, chunks=(4, 32, 32)) for it in (0 * cells, cells))
     client.set_quota(who, cells.nbytes // 2)
     # It is expected to compress like the version that it replaces.
     name = (ann[flat.name] + 1).submit(fresh()).result().name
@@ -166,6 +166,10 @@ def test_an_output_far_above_its_estimate_fails_and_is_reused_once_there_is_room
     assert again.stats["brick_bytes_written"] < cells.nbytes // 2
     if steps == 4:
         assert (again.stats["bricks_total"], again.stats["chunks_computed"]) == (1, 0)
+    else:
+        # Four bricks of the eight fit the quota, so a fifth was finished.
+        assert again.stats["bricks_total"] == 8
+        assert again.stats["chunks_computed"] < again.stats["chunks_total"] / 2
 
 
 def test_a_running_job_with_parity_is_counted_as_it_is_charged(
