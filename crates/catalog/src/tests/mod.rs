@@ -12,6 +12,7 @@ mod formats;
 mod founding;
 mod golden;
 mod losses;
+mod open;
 mod recovery;
 mod relays;
 mod restarts;

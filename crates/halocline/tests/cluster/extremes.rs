@@ -97,6 +97,6 @@ async fn a_scan_runs_although_its_carry_is_larger_than_a_message() {
     let ensemble = lab.put("ensemble", noise(&dims, DType::UInt8, &shape, &shape)).await;
     assert_eq!(ensemble.info.brick_shape, [2, 256, 64, 32, 32]);
     let steps = json!([{"op": "cumsum", "dim": "member"}, {"op": "isel", "ranges": {"member": 2}}]);
-    committed(&lab.client.run(&ensemble.request(&steps, "out")).await.unwrap()).unwrap();
+    lab.compute(&ensemble, &steps, "out").await;
     lab.settle().await;
 }

@@ -57,6 +57,24 @@ fn each_cell_is_read_once_and_no_spool_is_left() {
 }
 
 #[test]
+fn a_spool_goes_although_its_disk_was_failing_when_the_import_ended() {
+    let cluster = Cluster::new(Setup::new(0));
+    let spools = || {
+        let files = cluster.machines.iter().flat_map(|machine| machine.drive().files());
+        files.filter(|(path, _)| path.starts_with("spool/")).count()
+    };
+    play(&cluster, async |client, _| {
+        fell_at(&cluster, "import.lot_read", 0, |machine| machine.drive().set_broken(true));
+        committed(client, client.import("b", noise(3), &GRAIN).await).await;
+        cluster.sleep(5 * SECOND).await;
+        assert!(spools() > 0);
+        cluster.machines.iter().for_each(|machine| machine.drive().set_broken(false));
+        cluster.sleep(150 * SECOND).await;
+        assert_eq!(spools(), 0, "it has stayed");
+    });
+}
+
+#[test]
 fn an_import_outlives_a_reader_a_replica_or_its_coordinator() {
     let steps = [
         ("job.submitted", 0),

@@ -160,6 +160,7 @@ fn a_scan_that_keeps_its_readings_outlives_two_nodes() {
 
 #[test]
 fn a_total_that_is_asked_of_every_replica_is_still_found_once_by_each() {
+    let (mut calmly, mut extras) = (0, Vec::new());
     for seed in 0..6 {
         let (cluster, is_busy) = laborious_in_periods(Setup::new(seed), 10 * SECOND);
         // Who has found each total, which is known by its bytes.
@@ -190,6 +191,11 @@ fn a_total_that_is_asked_of_every_replica_is_still_found_once_by_each() {
             // A witness that is this late may have a spare asked in its place, which is a hedge.
             let by_spares = found.len() - found_calmly.len();
             assert!(by_spares as u64 <= ended.stats.counts["hedges"], "seed {seed}");
+            calmly += found_calmly.len();
+            extras.push(by_spares);
         });
     }
+    // Most hedges are those that ask the other replicas, and they must add no finder.
+    assert!(extras.iter().filter(|&&count| count == 0).count() >= 2, "{extras:?}");
+    assert!(extras.iter().sum::<usize>() <= calmly / 4, "{extras:?} of {calmly}");
 }
