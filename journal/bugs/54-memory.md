@@ -18,6 +18,6 @@ budget runs alone, but still takes what it needs. Fetching its halo two parts at
 at once, the peak was 580 MiB and the job took twice as long. Trimming the heap only near the limit gave 620 to 660 MiB. Reserving each pass's decoded halos
 from the budget for bricks gave 680 and 700 MiB. Now the allocator returns freed pages at once, but only until ten seconds after the
 start of the last brick whose inputs were larger than their budget (`node/idle.rs`). The peaks were then 558 and 583 MiB, of which an idle process takes about
-100, and the job took 30 to 41 s on a busy machine, where it had taken 22. The test allows 612 MiB. That is too close to be sure of, so it keeps its mark.
+100, and the job took 30 to 41 s on a busy machine, where it had taken 22. The test allows 612 MiB. That was too close to be sure of. It lost its mark once [stages bounded their halos](stages-held-unbounded-halos.md).
 
 **Cost.** A request may have 262,144 values in its attributes. Plans with large labels or values run a few at a time on each node.

@@ -86,30 +86,32 @@ The rows' parts are deletion and rollback (1), votes and commits (2), placement 
 | The tester of the fixes for labels | Fixed | [remainders-and-fractions-lost-their-hours](remainders-and-fractions-lost-their-hours.md), [fixes-for-dates-refused-sound-reads](fixes-for-dates-refused-sound-reads.md) |  |
 | The third tester of the core | Nine of ten are fixed | [job-mixed-two-writes-of-a-dataset](job-mixed-two-writes-of-a-dataset.md), [restore-of-an-expired-dataset](restore-of-an-expired-dataset.md), [exchanged-variables-lost-an-append](exchanged-variables-lost-an-append.md), [parts-of-a-dataset-expired-alone](parts-of-a-dataset-expired-alone.md), [administrators-variable-locked-the-owner-out](administrators-variable-locked-the-owner-out.md), [old-copy-went-beside-a-silent-member](old-copy-went-beside-a-silent-member.md), [catching-up-with-other-steps](catching-up-with-other-steps.md), [dropped-draft-was-listed-as-committed](dropped-draft-was-listed-as-committed.md) | The outer product's memory. Nothing seems to bound the totals that wait for a sibling. No code was tried |
 | The third tester of upkeep | All five are fixed | [cancelled-save-zeroed-an-identity](cancelled-save-zeroed-an-identity.md), [ttl-of-a-dataset-was-its-records-alone](ttl-of-a-dataset-was-its-records-alone.md) |  |
-| The third tester of clients, and the tester of its fixes | All but half of one are fixed | [days-in-text-displaced-true-labels](days-in-text-displaced-true-labels.md), [dates-of-stations-hid-those-of-steps](dates-of-stations-hid-those-of-steps.md), [overwritten-store-and-its-permissions](overwritten-store-and-its-permissions.md), [import-passed-over-a-stored-variable-of-dates](import-passed-over-a-stored-variable-of-dates.md) | The grid mapping of a dataset that `put` stored |
+| The third tester of clients, and the tester of its fixes | All are fixed | [days-in-text-displaced-true-labels](days-in-text-displaced-true-labels.md), [dates-of-stations-hid-those-of-steps](dates-of-stations-hid-those-of-steps.md), [overwritten-store-and-its-permissions](overwritten-store-and-its-permissions.md), [import-passed-over-a-stored-variable-of-dates](import-passed-over-a-stored-variable-of-dates.md) | See also [put-variables-forgot-their-grid-mapping](put-variables-forgot-their-grid-mapping.md) |
 | The developer of votes | Fixed | [purged-source-was-unavailable-for-ever](purged-source-was-unavailable-for-ever.md) |  |
+| The second tester of the fixes for the core | All three are open | | Two are regressions of `known_need`, which takes any two imports of one shape for one job, and adds up tries. It stays, since without it a resubmit could pass the quota. The third is a backup's damaged mark. No code was tried |
+| The tester of the fixes for datasets and the planner | All six are open | | Four are regressions: two of cutting quantiles into runs, one of `check_read`, and one of the range of further dates. Each refuses or slows work, and stays since its fix ended a wrong answer or unbounded memory. Two are gaps in the fix for stations' dates. No code was tried |
 
 ## What the fixes cost
 
-Commits 640b9dfb and a704ea97 took turns on one 32-core machine, as release builds. The fixes for recovery came later, and were not timed.
+Commits 640b9dfb and 7e4af55a took turns on one 32-core machine, as release builds. The last fixes for memory and quotas came later, and were not timed.
 The first five rows are on the [rig](../rig.md)'s `even`, which checks an eighth of each output. The others are on five local nodes. Their outputs were checked whole, and their backups by `restore-backup --check`.
 
 | Case | 0.4.0, in three runs | With the fixes |
 |---|---|---|
-| `cumsum`, s | 7.81, 7.67, 7.84 | 7.74, 8.06, 8.01 |
-| `ffill`, s | 9.07, 8.23, 8.16 | 8.38, 8.19, 8.46 |
-| `cummax`, s | 6.44, 6.31, 6.20 | 6.29, 6.56, 6.38 |
-| `smooth`, s | 11.10, 10.87, 11.06 | 10.77, 11.06, 11.04 |
-| `cumsum`, with two nodes killed after 2 s | 12.00, 13.87, 14.05 | 14.57, 12.98, 13.58 |
-| `cumsum` of 32 × 64 × 64 cells, the median of five, ms | 30, 32, 35 | 31, 31, 35 |
-| A first backup of 293 MiB, ms | 527, 623, 777 | 628, 686, 684 |
-| A second, with nothing changed, ms | 52, 59, 66 | 96, 104, 103 |
+| `cumsum`, s | 7.85, 7.81, 8.06 | 7.84, 8.01, 7.87 |
+| `ffill`, s | 8.06, 8.26, 8.22 | 8.44, 8.33, 8.19 |
+| `cummax`, s | 6.64, 6.34, 6.50 | 6.47, 6.47, 6.44 |
+| `smooth`, s | 11.20, 11.59, 10.95 | 10.64, 10.85, 11.14 |
+| `cumsum`, with two nodes killed after 2 s | 14.10, 14.56, 13.43 | 12.82, 13.50, 13.25 |
+| `cumsum` of 32 × 64 × 64 cells, the median of five, ms | 32, 37, 24 | 33, 30, 38 |
+| A first backup of 293 MiB, ms | 552, 789, 534 | 683, 655, 792 |
+| A second, with nothing changed, ms | 55, 61, 48 | 110, 106, 114 |
 
 ## Fault tests that were eased
 
 Three simulator scripts were eased when the fixes for repair shifted its timing. They are strict again: `a_shard_that_kills_its_replicas_fails_its_job`, which had hidden [a bug](deadly-shard-spread.md), `a_reader_or_a_referee_may_be_lost_at_any_step` and `a_dissolved_stripe_is_folded_afresh_while_its_holders_link`.
 Three that held only for their seeds were replaced: `a_total_that_is_asked_of_every_replica_is_still_found_once_by_each`, `the_stretches_of_a_brick_may_be_cut_off_at_every_point` and the script of quiet coordinators.
-The test of a founder's lost disk expects a second `init`, where it had expected no step by the operator.
+A second reader found six more tests loosened. Five are restored. The script of totals is tighter, but still allows a few further finders.
 
 The test of two survivors that restart together expects a second `recover`, since what it asserted was row 1.3. The changed script of row 2.2 shows little, because no wrong copy is left to link.
 
