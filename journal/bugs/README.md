@@ -87,6 +87,7 @@ The rows' parts are deletion and rollback (1), votes and commits (2), placement 
 | The third tester of the core | Nine of ten are fixed | [job-mixed-two-writes-of-a-dataset](job-mixed-two-writes-of-a-dataset.md), [restore-of-an-expired-dataset](restore-of-an-expired-dataset.md), [exchanged-variables-lost-an-append](exchanged-variables-lost-an-append.md), [parts-of-a-dataset-expired-alone](parts-of-a-dataset-expired-alone.md), [administrators-variable-locked-the-owner-out](administrators-variable-locked-the-owner-out.md), [old-copy-went-beside-a-silent-member](old-copy-went-beside-a-silent-member.md), [catching-up-with-other-steps](catching-up-with-other-steps.md), [dropped-draft-was-listed-as-committed](dropped-draft-was-listed-as-committed.md) | The outer product's memory. Nothing seems to bound the totals that wait for a sibling. No code was tried |
 | The third tester of upkeep | All five are fixed | [cancelled-save-zeroed-an-identity](cancelled-save-zeroed-an-identity.md), [ttl-of-a-dataset-was-its-records-alone](ttl-of-a-dataset-was-its-records-alone.md) |  |
 | The third tester of clients, and the tester of its fixes | All are fixed | [days-in-text-displaced-true-labels](days-in-text-displaced-true-labels.md), [dates-of-stations-hid-those-of-steps](dates-of-stations-hid-those-of-steps.md), [overwritten-store-and-its-permissions](overwritten-store-and-its-permissions.md), [import-passed-over-a-stored-variable-of-dates](import-passed-over-a-stored-variable-of-dates.md) | See also [put-variables-forgot-their-grid-mapping](put-variables-forgot-their-grid-mapping.md) |
+| CI | Fixed | [missed-heartbeat-cost-an-attempt](missed-heartbeat-cost-an-attempt.md) |  |
 | The developer of votes | Fixed | [purged-source-was-unavailable-for-ever](purged-source-was-unavailable-for-ever.md) |  |
 | The second tester of the fixes for the core | All three are open | | Two are regressions of `known_need`, which takes any two imports of one shape for one job, and adds up tries. It stays, since without it a resubmit could pass the quota. The third is a backup's damaged mark. No code was tried |
 | The tester of the fixes for datasets and the planner | All six are open | | Four are regressions: two of cutting quantiles into runs, one of `check_read`, and one of the range of further dates. Each refuses or slows work, and stays since its fix ended a wrong answer or unbounded memory. Two are gaps in the fix for stations' dates. No code was tried |

@@ -4,6 +4,8 @@ the work of 0.4.0.
 The control groups by month. The verdict goes by bytes read, so load does not matter.
 """
 
+from pathlib import Path
+
 from kit import CONTROL, Cluster, run
 
 

@@ -8,6 +8,9 @@ use tokio::time::Instant;
 
 use crate::{local::insist, timeouts, wire::RunId};
 
+/// The refusals of a commit that one coordinator takes without spending an attempt.
+const FREE_REFUSALS: u32 = 3;
+
 pub struct Budget {
     catalog: Catalog,
     job: JobId,
@@ -18,12 +21,13 @@ pub struct Budget {
     /// When progress is next sent, and the pause after that.
     due: Instant,
     pause: Duration,
+    refusals: u32,
 }
 
 impl Budget {
     pub fn new(catalog: Catalog, &Job { id, fence, attempts, .. }: &Job) -> Self {
         let (due, pause) = (Instant::now(), timeouts::JOB_POLL);
-        Self { catalog, job: id, fence, attempts, sent: attempts, due, pause }
+        Self { catalog, job: id, fence, attempts, sent: attempts, due, pause, refusals: 0 }
     }
 
     pub fn spent(&self) -> u32 {
@@ -41,6 +45,13 @@ impl Budget {
             let catalog = self.catalog.clone();
             tokio::spawn(async move { catalog.record_attempts(job, fence, attempts).await });
         }
+    }
+
+    /// Whether a commit that was refused, with every receipt still good, costs nothing. The leader
+    /// may only have missed a few heartbeats.
+    pub fn excuse_refusal(&mut self) -> bool {
+        self.refusals += 1;
+        self.refusals <= FREE_REFUSALS
     }
 
     /// Pays for another attempt. False if the job cannot afford one.

@@ -346,7 +346,9 @@ impl JobDriver {
                         self.roll.note_refused(holder.receipt);
                     }
                 }
-                if !self.budget.spend(Setback::Stuck).await {
+                tracing::info!(job = %self.job.id, ?nodes, "the catalog refused a commit");
+                let is_free = nodes.is_empty() && self.budget.excuse_refusal();
+                if !is_free && !self.budget.spend(Setback::Stuck).await {
                     let error = error!(Unavailable, "nodes keep failing just before the commit");
                     return ControlFlow::Break(self.fail(error, None).await);
                 }
