@@ -71,6 +71,7 @@ def test_maps_in_other_projections_are_refused(site: Importer) -> None:
 
     *same, third, other = saved(site, *map(in_zone, range(4), [31, 31, 31, 32]))
     name = site.load(f"{same[0].parent}/00[01].nc").name
+    assert cause in site.refusal(other, "--append-dim", "time", name=name)
     site.cluster.run("import", third, name, "--append-dim", "time")
     assert cause in site.refusal(other, "--append-dim", "time", name=name)
     with pytest.raises(halocline.Invalid, match=cause):
@@ -440,3 +441,85 @@ def test_further_dates_stop_no_new_step(site: Importer, dims: tuple[str, str]) -
 def test_a_mark_may_stand_for_a_degree(site: Importer) -> None:
     name = site.load(*in_latin1(site, "NETCDF3_CLASSIC", "°C")).name
     assert site.client.put(name, day(1, units="\ufffdC").sst, append_dim="time").version == 2
+
+
+def stations(dims: tuple[str, str], built: list[str], **steps: Any) -> xr.Dataset:
+    """It lists neither the dates of its stations nor those of its steps."""
+    dates = {name: ("obs", days) for name, days in steps.items()}
+    file = xr.Dataset(dates | {"built": ("site", np.array(built, "M8[ns]"))})
+    return file.assign(sst=(dims, np.ones([file.sizes[dim] for dim in dims])))
+
+
+def january(*days: int) -> np.ndarray[Any, Any]:
+    return np.array([f"2020-01-{it:02}" for it in days], "M8[ns]")
+
+
+@pytest.mark.parametrize("name", ["date", "when"])
+@pytest.mark.parametrize(
+    ("dims", "form", "listed"),
+    [
+        (("obs", "site"), "{:02}.01.2020", []),
+        (("site", "obs"), "{:02}.01.2020", []),
+        (("site", "obs"), "2020-01-{:02}", []),
+        (("obs", "site"), "2020-01-{:02}", ["built"]),
+    ],
+)
+def test_steps_are_taken_once_beside_the_dates_of_stations(
+    site: Importer, dims: tuple[str, str], form: str, listed: list[str], name: str
+) -> None:
+    def night(*days: int) -> Path:
+        file = stations(dims, ["2010"], **{name: [form.format(it) for it in days]})
+        return saved(site, file.set_coords(listed))[0]
+
+    array = site.load(night(1, 2), "--variable=sst").name
+    append = ["--variable=sst", "--append-dim=obs"]
+    for reader, path in zip(READERS, [night(3, 4), night(13, 14)], strict=True):
+        site.cluster.run("import", f"{reader}{path}", array, *append)
+    for again in night(1, 2), night(4), night(14, 15):
+        assert "it already has" in site.refusal(again, *append, name=array)
+
+
+@pytest.mark.parametrize("reader", READERS)
+def test_new_stations_need_the_dates_of_the_steps(site: Importer, reader: str) -> None:
+    def part(built: str, *days: int) -> xr.Dataset:
+        return stations(("site", "obs"), [built], date=january(*days))
+
+    along = {dim: ["--variable=sst", f"--append-dim={dim}"] for dim in ["site", "obs"]}
+    first, other = paths = saved(site, part("2010", 1, 2), part("2011", 3, 4))
+    pattern = f"{reader}{paths[0].parent}/*.nc"
+    assert "other dates" in site.refusal(pattern, "--variable=sst", "--concat-dim=site")
+    name = site.load(first, "--variable=sst").name
+    assert "other dates" in site.refusal(f"{reader}{other}", *along["site"], name=name)
+
+    in_hours = part("2011", 1, 2, 4, 5)
+    in_hours.date.encoding.update(units="hours since 1900-01-01", dtype="f8")
+    later, wrong, right = saved(site, part("2010", 4, 5), part("2011", 1, 3, 4, 5), in_hours)
+    site.cluster.run("import", f"{reader}{later}", name, *along["obs"])
+    assert "other dates" in site.refusal(f"{reader}{wrong}", *along["site"], name=name)
+    site.cluster.run("import", f"{reader}{right}", name, *along["site"])
+
+
+@pytest.mark.parametrize("name", ["date", "when"])
+def test_the_dates_of_new_stations_may_lie_among_the_others(site: Importer, name: str) -> None:
+    years = [["2010", "2015"], ["2012", "2013"], ["2011", "2016"], ["2012", "2014"]]
+    files = [stations(("obs", "site"), it, **{name: january(1, 2)}) for it in years]
+    first, *later, again = saved(site, *files)
+    array = site.load(first, "--variable=sst").name
+    append = ["--variable=sst", "--append-dim=site"]
+    for path in later:
+        site.cluster.run("import", path, array, *append)
+    assert "it already has" in site.refusal(again, *append, name=array)
+
+
+def test_a_series_knows_the_unlisted_dates_of_all_its_files(site: Importer) -> None:
+    def part(built: str, *days: int) -> xr.Dataset:
+        return stations(("site", "obs"), [built], date=january(*days))
+
+    *_, wrong, right = saved(
+        site, part("2010", 1), part("2010", 2), part("2011", 1, 3), part("2011", 1, 2)
+    )
+    series = wrong.parent / "00[01].nc"
+    name = site.load(series, "--variable=sst", "--concat-dim=obs", "--key=none").name
+    append = ["--variable=sst", "--append-dim=site"]
+    assert "other dates" in site.refusal(wrong, *append, name=name)
+    site.cluster.run("import", right, name, *append)

@@ -54,54 +54,83 @@ pub fn labels(
     left_out.iter().for_each(|coord| room::note_left_out(&mut attrs, coord.name()));
     let (mut coords, mut masked): (Vec<_>, Vec<_>) =
         kept.into_iter().map(|coord| read(dataset, coord, ranges)).collect::<Result<_>>()?;
-    coords.extend(unlisted_clocks(dataset, variable, &coords, &mut attrs)?);
+    let listed = coords.len();
+    coords.extend(unlisted_clocks(dataset, variable, &coords)?);
+    note_further_dates(dataset, variable, &coords, listed, &mut attrs)?;
     masked.resize(coords.len(), 0);
     Ok((Labels { attrs, coords }, masked))
 }
 
 /// The dates of a variable's steps, if its `coords` give it none. Nothing lists WRF's `Times` or
 /// Argo's `JULD` as a coordinate. Beside other dates, such a variable is only data, and may change.
-/// Of such dates along further dimensions, only the range is noted in `attrs`.
-fn unlisted_clocks(
-    dataset: &Dataset,
-    of: &Variable,
-    coords: &[Coord],
-    attrs: &mut Attrs,
-) -> Result<Vec<Coord>> {
+fn unlisted_clocks(dataset: &Dataset, of: &Variable, coords: &[Coord]) -> Result<Vec<Coord>> {
     let dates_cells =
         |it: &Coord| cf::has_dates(it) && (!it.dims.is_empty() || cf::is_called_time(it));
     if coords.iter().any(dates_cells) {
         return Ok(Vec::new());
     }
-    let is_called_time = |dim: &str| dim.to_lowercase().contains("time");
     let mut sides = Vec::from_iter(of.dims.iter().zip(&of.shape));
     sides.sort_by_key(|(dim, _)| !is_called_time(dim));
-    for (place, &(dim, &len)) in sides.iter().enumerate() {
+    for &(dim, &len) in &sides {
         let found = dates_along(dataset, of, coords, (dim, len), &cf::has_dates)?;
-        if found.is_empty() {
-            continue;
+        if !found.is_empty() {
+            return Ok(found);
         }
-        // Any dimension that has no label may be the one that grows, unless this is called time.
-        let mut record = LaterMeanings::read(attrs);
-        for &(other, &len) in sides[place + 1..].iter().filter(|_| !is_called_time(dim)) {
-            if cf::index(coords, other).is_none() {
-                let dates = dates_along(dataset, of, coords, (other, len), &cf::has_dates)?;
-                record.note_dates(&dates, other);
-            }
-        }
-        record.write(attrs);
-        return Ok(found);
     }
     // Dates that give no order serve only to tell apart steps that have no other label.
     let is_labelled = |dim: &str| {
         let is_timed = |it: &Coord| !it.dims.is_empty() && cf::holds_times(it);
         coords.iter().any(|it| it.name == dim || is_timed(it) || cf::may_date(it, dim))
     };
-    let are_unsure = |it: &Coord| cf::UnsureDate::all(it).is_some();
     let steps = sides.first().filter(|(dim, _)| !is_labelled(dim));
     steps.map_or(Ok(Vec::new()), |&(dim, &len)| {
         dates_along(dataset, of, coords, (dim, len), &are_unsure)
     })
+}
+
+/// Notes the unlisted dates along each dimension that is still without a label, since that may be
+/// the one that grows. The first `listed` of the `coords` are those that the file lists.
+fn note_further_dates(
+    dataset: &Dataset,
+    of: &Variable,
+    coords: &[Coord],
+    listed: usize,
+    attrs: &mut Attrs,
+) -> Result<()> {
+    let shows_the_steps = |(place, it): (usize, &Coord)| {
+        let is_named = place < listed && (cf::is_called_time(it) || it.dims == [it.name.as_str()]);
+        (is_named || it.dims.iter().any(|dim| is_called_time(dim))) && cf::has_dates(it)
+    };
+    if coords.iter().enumerate().any(shows_the_steps) {
+        return Ok(());
+    }
+    let mut has_time = coords[listed..].iter().any(cf::is_called_time);
+    let mut record = LaterMeanings::read(attrs);
+    for (dim, &len) in of.dims.iter().zip(&of.shape) {
+        if cf::index(coords, dim).is_some() || !cf::clocks(coords, dim).is_empty() {
+            continue;
+        }
+        let mut dates = dates_along(dataset, of, coords, (dim, len), &cf::has_dates)?;
+        if dates.is_empty() {
+            dates = dates_along(dataset, of, coords, (dim, len), &are_unsure)?;
+        }
+        // Only their names tell the dates of steps from those of stations.
+        let is_named = dates.iter().any(cf::is_called_time);
+        dates.retain(|it| !is_named || cf::is_called_time(it));
+        let are_steps = !has_time && !dates.is_empty() && (is_named || is_called_time(dim));
+        has_time |= are_steps;
+        record.note_dates(&dates, dim, are_steps);
+    }
+    record.write(attrs);
+    Ok(())
+}
+
+fn is_called_time(dim: &str) -> bool {
+    dim.to_lowercase().contains("time")
+}
+
+fn are_unsure(dates: &Coord) -> bool {
+    cf::UnsureDate::all(dates).is_some()
 }
 
 /// The other variables of a group that hold dates along just one dimension, as far as there is room.

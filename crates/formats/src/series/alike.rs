@@ -197,8 +197,15 @@ pub fn coord_meanings(header: &Header) -> impl Iterator<Item = (&String, Meaning
     own.chain(header.grid.iter().map(|it| (&it.name, it.meaning.clone())))
 }
 
-/// Refuses files whose scalar coordinates put them at different levels or places.
+/// Refuses files whose scalar coordinates put them at different levels or places, or whose unlisted
+/// dates put them at different times.
 fn check_places(headers: &[Header], dim: &str) -> Result<()> {
+    let mut dated = headers.iter().filter(|it| !it.unkept.is_empty());
+    if let Some(first) = dated.next() {
+        dated.try_for_each(|it| {
+            first.unkept.check_places(&it.unkept, dim).map_err(misfit(it, first))
+        })?;
+    }
     let mut scalars = BTreeMap::new();
     for header in headers {
         for own in header.own.iter().filter(|own| own.dims.is_empty() && own.name != dim) {

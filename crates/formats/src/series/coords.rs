@@ -76,7 +76,7 @@ pub fn join(
         Keys([(dim.into(), key)].into()).write(&mut labels.attrs);
     }
     note_incomplete(headers, &coords, &mut labels.attrs);
-    later_meanings(&labels.attrs, headers, &coords).write(&mut labels.attrs);
+    later_meanings(&labels.attrs, headers, &coords, dim).write(&mut labels.attrs);
     labels.coords = coords;
     room::make_room(&mut labels, dim);
     Ok(labels)
@@ -118,10 +118,11 @@ fn note_incomplete(headers: &[Header], kept: &[Coord], attrs: &mut Attrs) {
 }
 
 /// The first file's record, in its attributes, with the labels that later files have and it lacks.
-fn later_meanings(first: &Attrs, headers: &[Header], coords: &[Coord]) -> LaterMeanings {
+fn later_meanings(first: &Attrs, headers: &[Header], coords: &[Coord], dim: &str) -> LaterMeanings {
     let mut later = LaterMeanings::read(first);
     headers.iter().for_each(|header| later.note_rounding(&header.own, coords));
     for header in &headers[1..] {
+        later.unkept.add(header.unkept.clone(), dim);
         later.note_variable(header.meaning.clone(), &headers[0].meaning);
         for (name, meaning) in alike::coord_meanings(header) {
             if let Some(coord) = coords.iter().find(|coord| coord.name == *name) {

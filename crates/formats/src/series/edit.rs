@@ -71,7 +71,7 @@ impl<'a> Labelled<'a> {
         own.check_variable(&due).map_err(unfit)?;
         self.check_left_out(&own).and_then(|()| new.check_left_out(&due)).map_err(unfit)?;
         if let Some(dim) = dim {
-            self.later.unkept.check_places(&Unkept::of(self, new, dim)).map_err(unfit)?;
+            self.later.unkept.check_places(&Unkept::of(self, new, dim), dim).map_err(unfit)?;
         }
         for due in &self.labels.coords {
             let Some(own) = new.counterpart(due, self) else { continue };

@@ -13,7 +13,9 @@ use serde::{Deserialize, Serialize};
 use super::{
     LaterMeanings, Series, agree,
     alike::{self, GridCoord},
-    coords, order, room,
+    coords,
+    later::Unkept,
+    order, room,
 };
 use crate::{
     cf::{self, Meaning, Ranges, Scale},
@@ -80,6 +82,8 @@ pub struct Header {
     pub(super) grid: Vec<GridCoord>,
     /// The names of those that it had no room for.
     pub(super) left_out: Vec<String>,
+    /// The dates that it has and does not list.
+    pub(super) unkept: Unkept,
     /// A hash of all its labels.
     labels: Digest,
     /// See [`Description::state`].
@@ -187,7 +191,9 @@ impl Question {
         });
         let mut labels = again.map_err(about_file(&first.path))?.labels;
         if headers.len() > 1 {
+            let record = LaterMeanings::read(&labels.attrs);
             drop_ranges(&mut labels.attrs);
+            record.write(&mut labels.attrs);
         }
         if let Some(dim) = dim {
             labels = coords::join(labels, &headers, dim, self.key.as_ref())?;
@@ -233,7 +239,9 @@ impl Question {
     fn header(&self, path: &Path, file: Description) -> Result<Header> {
         let Description { address, mut schema, mut stored_chunks, packing, labels, .. } = file;
         let meaning = Meaning::of_labels(file.variable.as_deref(), &labels);
-        let meaning = LaterMeanings::read(&labels.attrs).of_variable(meaning);
+        let later = LaterMeanings::read(&labels.attrs);
+        let meaning = later.of_variable(meaning);
+        let unkept = later.unkept.for_joining(self.dim.as_deref().unwrap_or_default());
         let left_out = room::left_out(&labels.attrs).map(Into::into).collect();
         let digest = Digest::of_value(&labels);
         let new_axis = match self.dim.as_deref() {
@@ -278,6 +286,7 @@ impl Question {
             own,
             grid,
             left_out,
+            unkept,
             labels: digest,
             state: file.state,
         })

@@ -82,9 +82,9 @@ impl LaterMeanings {
         self.unkept.add(Unkept::of(array, new, dim), dim);
     }
 
-    /// Records the range of some dates along `dim` that are not kept as coordinates.
-    pub(crate) fn note_dates(&mut self, dates: &[Coord], dim: &str) {
-        self.unkept.add(Unkept::of_dates(&Vec::from_iter(dates), dim), dim);
+    /// Records some dates along `dim` that are not kept as coordinates.
+    pub(crate) fn note_dates(&mut self, dates: &[Coord], dim: &str, are_steps: bool) {
+        self.unkept.add(Unkept::of_unlisted(&Vec::from_iter(dates), dim, are_steps), dim);
     }
 
     /// Records how a part's times were rounded, if the joined coordinate no longer shows that.

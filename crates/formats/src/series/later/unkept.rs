@@ -1,15 +1,15 @@
-//! What appended parts have said in coordinates that their array lacks.
+//! What the parts of an array have said in coordinates that it lacks.
 //!
-//! The array cannot take those, since they are unknown for its first cells. But the parts that come
-//! after must not contradict them.
+//! The array cannot take those, since they are unknown for its first cells, or since its files did
+//! not list them. But the parts that come after must not contradict them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use halocline_core::{Coord, CoordValues, DType, Digest, Result, ensure, limits};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    cf::{self, ASSUME_SAME, SECOND, Ticks, UnsureDate},
+    cf::{self, ASSUME_SAME, NOT_A_TIME, SECOND, Ticks, UnsureDate},
     exact,
     numbers::{cast, cells},
     series::{Labelled, agree},
@@ -18,10 +18,16 @@ use crate::{
 /// Where years of two digits wrap. A wrong choice only refuses parts that lie on both sides of it.
 const CENTURY_STARTS: i64 = 50;
 
+/// The most days in a record. Past that, only their span is known.
+const DAYS: usize = 1 << 15;
+
+/// Days start this many seconds early, so that a midnight which was rounded down stays in its own.
+const DAY_STARTS_EARLY: i64 = 600;
+
 /// Seconds since 1970, and nanoseconds.
 type Instant = (i64, i64);
 
-/// A record of coordinates that were not kept. It does not grow with them.
+/// A record of coordinates that were not kept. Its size is bounded.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unkept {
     /// The hash of each level, place or coordinate of the grid.
@@ -29,6 +35,41 @@ pub struct Unkept {
     /// The earliest and the latest date along each dimension, or of each `dim/name` if it has several.
     /// Dates that can be read in several ways have an entry for each way, with `?0` and so on added.
     dates: BTreeMap<String, [Instant; 2]>,
+    /// The days of those `dates` that may come in any order, as those of stations do.
+    #[serde(default)]
+    days: BTreeMap<String, BTreeSet<i64>>,
+    /// All of those `dates` that are the time of the cells.
+    #[serde(default)]
+    times: BTreeMap<String, Sequence>,
+}
+
+/// A hash of some dates in their order, which is the same however they were cut into parts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Sequence {
+    len: u64,
+    hash: u64,
+}
+
+impl Sequence {
+    /// Files round a time in their own ways, so only its milliseconds count.
+    fn of(date: Option<Instant>) -> Self {
+        let millis = date
+            .map(|(whole, nanos)| i128::from(whole) * 1000 + i128::from(nanos / 500_000 + 1) / 2);
+        Self { len: 1, hash: Digest::of_value(&millis).number() as u64 }
+    }
+
+    fn then(self, next: Self) -> Self {
+        let shift = 0x9e37_79b9_7f4a_7c15_u64.wrapping_pow(next.len as u32);
+        let hash = self.hash.wrapping_mul(shift).wrapping_add(next.hash);
+        Self { len: self.len.saturating_add(next.len), hash }
+    }
+}
+
+/// One way to read the dates of a coordinate.
+struct Reading {
+    /// Its entry in a record.
+    name: String,
+    dates: Vec<Option<Instant>>,
 }
 
 impl Unkept {
@@ -41,34 +82,67 @@ impl Unkept {
                 && own.dims.iter().all(|it| it != dim)
                 && (own.dims == [own.name.as_str()] || own.dims.is_empty() && agree::is_place(own))
         });
-        let mut dates = BTreeMap::new();
+        let mut own = new.later.unkept.for_joining(dim);
         if cf::index(has, dim).is_none() && cf::clocks(has, dim).is_empty() {
-            dates = new.later.unkept.dates.clone();
-            dates.retain(|name, _| name.split(['/', '?']).next() == Some(dim));
-            dates.extend(Self::of_dates(&cf::clocks(coords, dim), dim).dates);
+            own.add(Self::of_spans(&readings(&cf::clocks(coords, dim), dim)), dim);
+        } else {
+            own = Self { times: own.times, ..Self::default() };
         }
-        Self { places: places.map(|own| (own.name.clone(), hash(own))).collect(), dates }
+        Self { places: places.map(|own| (own.name.clone(), hash(own))).collect(), ..own }
     }
 
-    /// The range of each of a dimension's times.
-    pub fn of_dates(clocks: &[&Coord], dim: &str) -> Self {
-        let name = |time: &Coord| match clocks.len() {
-            1 => dim.to_owned(),
-            _ => format!("{dim}/{}", time.name),
+    fn of_spans(readings: &[Reading]) -> Self {
+        let span = |Reading { name, dates }: &Reading| {
+            let dates = dates.iter().flatten().copied();
+            Some((name.clone(), [dates.clone().min()?, dates.max()?]))
         };
-        let dates = clocks.iter().filter_map(|time| Some((name(time), ends(time)?)));
-        let unsure = clocks.iter().flat_map(|time| {
-            unsure_ends(time).map(|(way, ends)| (format!("{}?{way}", name(time)), ends))
-        });
-        Self { dates: dates.chain(unsure).collect(), ..Self::default() }
+        Self { dates: readings.iter().filter_map(span).collect(), ..Self::default() }
+    }
+
+    /// That of a file's unlisted dates along `dim`, which may be known to be those of its steps.
+    pub fn of_unlisted(clocks: &[&Coord], dim: &str, are_steps: bool) -> Self {
+        let readings = readings(clocks, dim);
+        let mut record = Self::of_spans(&readings);
+        for Reading { name, dates } in readings {
+            if are_steps {
+                let all = dates.into_iter().map(Sequence::of);
+                record.times.insert(name, all.fold(Sequence::default(), Sequence::then));
+            } else {
+                // An unsure date's rank is a day already.
+                let day = |(whole, _): Instant| match name.contains('?') {
+                    true => whole,
+                    false => (whole + DAY_STARTS_EARLY).div_euclid(24 * 3600),
+                };
+                let days = dates.into_iter().flatten().map(day).collect();
+                record.days.insert(name, days);
+            }
+        }
+        record
+    }
+
+    /// What a part that follows others along `dim` must be compared by.
+    pub fn for_joining(&self, dim: &str) -> Self {
+        let mut own = Self { places: BTreeMap::new(), ..self.clone() };
+        own.dates.retain(|name, _| lies_along(name, dim));
+        own.days.retain(|name, _| lies_along(name, dim));
+        own
     }
 
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
     }
 
-    /// Refuses a part that lies elsewhere than an earlier one.
-    pub fn check_places(&self, new: &Self) -> Result<()> {
+    /// Refuses a part along `dim` that lies elsewhere than an earlier one, or at other times.
+    pub fn check_places(&self, new: &Self, dim: &str) -> Result<()> {
+        for (name, own) in new.times.iter().filter(|it| !lies_along(it.0, dim)) {
+            // Some earlier steps may have come without dates.
+            ensure!(
+                self.times.get(name).is_none_or(|due| due.len != own.len || due == own),
+                Invalid,
+                "it has other dates along {:?}; store it as another array, {ASSUME_SAME}",
+                dim_of(name)
+            );
+        }
         for (name, own) in &new.places {
             ensure!(
                 self.places.get(name).is_none_or(|due| exact::agree(own, due)),
@@ -83,7 +157,9 @@ impl Unkept {
     /// Refuses a part whose dates reach into those of the earlier ones.
     pub fn check_dates(&self, new: &Self) -> Result<()> {
         let is_apart = |(name, [first, last]): (&String, &[Instant; 2])| {
+            let days = self.days.get(name).zip(new.days.get(name));
             self.dates.get(name).is_none_or(|[from, to]| last < from || first > to)
+                || days.is_some_and(|(old, new)| old.is_disjoint(new))
         };
         for name in new.dates.keys() {
             let ways = new.dates.iter();
@@ -99,7 +175,7 @@ impl Unkept {
     }
 
     /// Adds that of a part along `dim`. If the user has vouched for another place, the new one is kept.
-    pub fn add(&mut self, new: Self, dim: &str) {
+    pub fn add(&mut self, mut new: Self, dim: &str) {
         // The grid that this dimension had is no longer the array's.
         self.places.remove(dim);
         for (name, hash) in new.places {
@@ -107,38 +183,71 @@ impl Unkept {
                 self.places.insert(name, hash);
             }
         }
-        for (name, [first, last]) in new.dates {
-            if self.dates.len() < limits::COORDS || self.dates.contains_key(&name) {
-                let [from, to] = self.dates.entry(name).or_insert([first, last]);
-                (*from, *to) = (first.min(*from), last.max(*to));
+        for (name, own) in new.times {
+            if self.times.len() < limits::COORDS || self.times.contains_key(&name) {
+                let earlier = self.times.get(&name).filter(|_| lies_along(&name, dim));
+                self.times.insert(name, earlier.map_or(own, |it| it.then(own)));
             }
+        }
+        for (name, [first, last]) in new.dates {
+            let is_first = !self.dates.contains_key(&name);
+            if is_first && self.dates.len() >= limits::COORDS {
+                continue;
+            }
+            // Days are of use only if they are those of every part.
+            let earlier = self.days.remove(&name).or(is_first.then(BTreeSet::new));
+            if let Some((mut days, more)) = earlier.zip(new.days.remove(&name)) {
+                days.extend(more);
+                if days.len() + self.days.values().map(BTreeSet::len).sum::<usize>() <= DAYS {
+                    self.days.insert(name.clone(), days);
+                }
+            }
+            let [from, to] = self.dates.entry(name).or_insert([first, last]);
+            (*from, *to) = (first.min(*from), last.max(*to));
         }
     }
 }
 
-/// The earliest and the latest of a coordinate's dates.
-fn ends(time: &Coord) -> Option<[Instant; 2]> {
-    if let CoordValues::Text(texts) = &time.values {
-        let (dates, epoch) = (cf::text_dates(texts)?, cf::Date::parse("1970-01-01")?.position()?);
-        let since = dates.iter().flatten().map(|date| date.0 - epoch.0);
-        let split = |it: i128| (it.div_euclid(SECOND) as i64, it.rem_euclid(SECOND) as i64);
-        return Some([since.clone().min()?, since.max()?].map(split));
-    }
-    let Ticks { unit, counts, .. } = Ticks::of(&cf::without_gaps(time).ok()?)?;
-    let tick = if unit == "nanoseconds" { 1 } else { 1000 };
-    let second = 1_000_000_000 / tick;
-    let ends = [counts.iter().min()?, counts.iter().max()?];
-    Some(ends.map(|count| (count.div_euclid(second), count.rem_euclid(second) * tick)))
+/// The dimension of an entry in a record.
+fn dim_of(name: &str) -> &str {
+    name.split(['/', '?']).next().unwrap_or(name)
 }
 
-/// The same for each way to read its dates, if there are several.
-fn unsure_ends(time: &Coord) -> impl Iterator<Item = (usize, [Instant; 2])> {
-    let dates = UnsureDate::all(time).unwrap_or_default();
-    let ranks = Vec::from_iter(dates.into_iter().map(|it| it.ranks(CENTURY_STARTS)));
-    (0..).map_while(move |way| {
-        let ranks = ranks.iter().filter_map(|it| it.get(way).copied());
-        Some((way, [ranks.clone().min()?, ranks.max()?]))
-    })
+fn lies_along(name: &str, dim: &str) -> bool {
+    dim_of(name) == dim
+}
+
+/// Each way to read each of a dimension's times.
+fn readings(clocks: &[&Coord], dim: &str) -> Vec<Reading> {
+    let mut all = Vec::new();
+    for time in clocks {
+        let name = if clocks.len() == 1 { dim.to_owned() } else { format!("{dim}/{}", time.name) };
+        if let (CoordValues::Text(texts), Some(_)) = (&time.values, UnsureDate::all(time)) {
+            let ranks = |text: &String| Some(UnsureDate::parse(text)?.ranks(CENTURY_STARTS));
+            let ranks = Vec::from_iter(texts.iter().map(ranks));
+            all.extend((0..3).map(|way| Reading {
+                name: format!("{name}?{way}"),
+                dates: ranks.iter().map(|it| it.map(|it| it[way])).collect(),
+            }));
+        } else {
+            all.extend(instants(time).map(|dates| Reading { name, dates }));
+        }
+    }
+    all
+}
+
+/// A coordinate's dates, of which some may be missing.
+fn instants(time: &Coord) -> Option<Vec<Option<Instant>>> {
+    if let CoordValues::Text(texts) = &time.values {
+        let (dates, epoch) = (cf::text_dates(texts)?, cf::Date::parse("1970-01-01")?.position()?);
+        let split = |it: i128| (it.div_euclid(SECOND) as i64, it.rem_euclid(SECOND) as i64);
+        return Some(dates.iter().map(|date| date.map(|it| split(it.0 - epoch.0))).collect());
+    }
+    let Ticks { unit, counts, .. } = Ticks::of(time)?;
+    let tick = if unit == "nanoseconds" { 1 } else { 1000 };
+    let second = 1_000_000_000 / tick;
+    let split = |count: i64| (count.div_euclid(second), count.rem_euclid(second) * tick);
+    Some(counts.into_iter().map(|count| (count != NOT_A_TIME).then(|| split(count))).collect())
 }
 
 /// A level of 0.1 is the same level in a float32 file and in a float64 one.
