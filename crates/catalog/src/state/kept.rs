@@ -42,20 +42,21 @@ impl State {
             && self.rules >= SPARED_SINCE_RULES
     }
 
-    /// What earlier tries at a job wrote before they ran out of room. It would link that unseen, so
-    /// each try could otherwise add as much again.
+    /// The most that a try at the same steps on the same cells wrote before it ran out of room.
+    /// Nothing on record says whether two jobs bring the same cells from outside.
     pub(super) fn known_need(&self, job: &Submission) -> u64 {
         let read = |job: &Submission| Vec::from_iter(job.input.versions().map(|(.., cells)| cells));
         let is_same = |old: &Submission| {
-            (&old.user, old.precedent_key, old.protect)
-                == (&job.user, job.precedent_key, job.protect)
-                && (job.precedent_key.is_some() || old.output == job.output)
+            job.precedent_key.is_some()
+                && (&old.user, old.precedent_key, old.protect)
+                    == (&job.user, job.precedent_key, job.protect)
                 && old.program.output == job.program.output
                 && read(old) == read(job)
         };
         let tries = self.reusable.keys().map(|id| &self.jobs[id]);
         let tries = tries.filter(|it| self.lacked_room(it) && is_same(&it.submission));
-        tries.filter_map(|it| it.stats.counts.get(Counter::BrickBytesWritten.name())).sum()
+        let written = tries.filter_map(|it| it.stats.counts.get(Counter::BrickBytesWritten.name()));
+        written.copied().max().unwrap_or(0)
     }
 
     /// The charge of the version that a job is to replace, whose bricks it may link for nothing.

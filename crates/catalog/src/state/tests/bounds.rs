@@ -1,6 +1,6 @@
 //! The bounds on the catalog's records, and on each user's share of them.
 
-use halocline_core::{ErrorKind::*, Region, error, limits};
+use halocline_core::{ErrorKind::*, JobId, Region, error, limits};
 
 use super::*;
 use crate::{
@@ -121,23 +121,52 @@ fn kept_work_gives_way_to_the_quota_the_oldest_first() {
     assert!(state.reusable.keys().eq(&jobs[4..]), "{:?}", state.reusable);
 }
 
+/// Runs a job that fails for lack of room, after it has written so much.
+fn run_out_of_room(state: &mut State, submission: Submission, bytes: u64) -> JobId {
+    let job = state.start(submission).unwrap();
+    let outcome = Outcome::Fail { error: error!(Full, "no room"), unfinished: Vec::new() };
+    let counts = [("bytes_written".into(), 3 * bytes), ("brick_bytes_written".into(), bytes)];
+    let stats = Stats { counts: counts.into(), ..Stats::default() };
+    state.run(change::Finish { job: job.id, fence: job.fence, outcome, stats }).unwrap();
+    job.id
+}
+
+fn with_steps(steps: &str, submission: Submission) -> Submission {
+    Submission { precedent_key: Some(Digest::of_value(&steps)), ..submission }
+}
+
 #[test]
 fn a_job_that_lacked_room_keeps_its_work_and_is_not_tried_again_without_room() {
     let mut state = State::with_users();
     let source = state.create("a", &[[1, 2, 3]]);
     state.set_quota("ann".into(), Some(Some(2400))).unwrap();
-    let job = state.start(derivation("first", &source, "b")).unwrap();
-    let error = halocline_core::error!(Full, "no room");
-    let outcome = Outcome::Fail { error, unfinished: Vec::new() };
-    let counts = [("bytes_written".into(), 9000), ("brick_bytes_written".into(), 3000)].into();
-    let stats = Stats { counts, ..Stats::default() };
-    state.run(change::Finish { job: job.id, fence: job.fence, outcome, stats }).unwrap();
-    assert!(state.reusable.contains_key(&job.id));
-    assert_eq!(kind(state.start(derivation("second", &source, "b"))), Some(Full));
+    let sum = |id| with_steps("sum", derivation(id, &source, "b"));
+    let job = run_out_of_room(&mut state, sum("first"), 3000);
+    assert!(state.reusable.contains_key(&job));
+    assert_eq!(kind(state.start(sum("second"))), Some(Full));
 
-    let other = state.start(derivation("other", &source, "c")).unwrap();
+    let other = state.start(with_steps("mean", derivation("other", &source, "c"))).unwrap();
     state.run(change::Cancel { job: other.id, user: user("ann") }).unwrap();
-    assert!(!state.reusable.contains_key(&job.id));
+    assert!(!state.reusable.contains_key(&job));
+}
+
+#[test]
+fn tries_that_wrote_the_same_bricks_again_do_not_add_up() {
+    let mut state = State::with_users();
+    let source = state.create("a", &[[1, 2, 3]]);
+    state.set_quota("ann".into(), Some(Some(10_000))).unwrap();
+    let sum = |id| with_steps("sum", derivation(id, &source, "b"));
+    run_out_of_room(&mut state, sum("first"), 6000);
+    run_out_of_room(&mut state, sum("second"), 6000);
+    state.start(sum("third")).unwrap();
+}
+
+#[test]
+fn cells_from_outside_are_not_judged_by_others_of_their_name_and_shape() {
+    let mut state = State::with_users();
+    state.set_quota("ann".into(), Some(Some(2400))).unwrap();
+    run_out_of_room(&mut state, creation("noise", "a"), 3000);
+    state.start(creation("zeros", "a")).unwrap();
 }
 
 #[test]
