@@ -333,6 +333,32 @@ def test_a_backup_of_format_1_is_restored_and_built_on_and_a_later_format_is_ref
         assert "have format 3" in refusal(site, "restore-backup", url)
 
 
+@pytest.mark.parametrize(
+    "mark", [b"Halocline b\xe1ckup, format 1\n", b"Halocline backup, format 0\n", b"", None]
+)
+def test_a_damaged_mark_stops_no_restore_and_the_next_backup_mends_it(
+    old: Site, mark: bytes | None, tmp_path: Path
+) -> None:
+    with tarfile.open(STORED / "format-1.tar.xz") as archive:
+        archive.extractall(folder := old.folder / tmp_path.name, filter="data")
+    url, path = f"file://{folder}/vault", folder / "vault" / "halocline-backup"
+    if mark is None:
+        path.unlink()
+    else:
+        path.write_bytes(mark)
+    old.cluster.run("restore-backup", url, "--check")
+    old.cluster.run("backup", url)
+    assert path.read_text() == "Halocline backup, format 1\n"
+
+
+def test_a_file_that_only_has_the_marks_name_is_left_alone(old: Site) -> None:
+    (folder := old.folder / "scripts").mkdir()
+    (script := folder / "halocline-backup").write_text("#!/bin/sh\n")
+    assert "other than backups" in refusal(old, "backup", f"file://{folder}")
+    assert [*folder.iterdir()] == [script]
+    assert script.read_text() == "#!/bin/sh\n"
+
+
 def test_a_later_backup_mends_the_packs_that_a_backup_of_format_1_has_lost(tmp_path: Path) -> None:
     with tarfile.open(STORED / "format-1.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")

@@ -3,7 +3,7 @@
 //! A backup's `.begun` file is its first, and its `.finished` file its last. Only the second names
 //! the root record, so nothing of an unfinished backup can be taken for a whole one.
 
-use halocline_core::{Digest, Result, ensure, error};
+use halocline_core::{Digest, ErrorKind, Result, ensure, error};
 
 use super::{FORMAT, Root, Vault};
 use crate::wire::Begun;
@@ -31,29 +31,48 @@ impl Listed {
 }
 
 impl Vault {
-    /// Makes an empty place a vault, and gives the format of its first backup.
+    /// Makes an empty place a vault, or mends its mark. Gives the format of its first backup.
     async fn claim(&self) -> Result<u32> {
-        let url = &self.at.url;
-        let names = self.names(url.clone()).await?;
-        if !names.iter().any(|name| name == MARK) {
-            ensure!(
-                names.iter().all(|name| name.starts_with(".draft-") || name == "lost+found")
-                    && !self.has(url).await?,
-                Conflict,
-                "{url} holds something other than backups; choose an empty place"
-            );
-            self.add(self.path(MARK), format!("{HEADING}{FORMAT}\n").into()).await?;
+        let (url, path) = (&self.at.url, self.path(MARK));
+        // Another backup that claims the place meanwhile writes its mark before any other file.
+        let (names, backups) = (self.names(url.clone()).await?, self.list().await?);
+        if let Some(format) = self.marked_format().await? {
+            return Ok(format);
         }
-        self.oldest_format().await
+        let mark = |format| format!("{HEADING}{format}\n").into();
+        if !backups.is_empty() {
+            let format = self.first_sound_format(&backups).await?;
+            return self.replace(path, mark(format)).await.map(|()| format);
+        }
+        ensure!(
+            names.iter().all(|name| name.starts_with(".draft-") || name == "lost+found")
+                && !self.has(url).await?,
+            Conflict,
+            "{url} holds something other than backups; choose an empty place"
+        );
+        self.add(path.clone(), mark(FORMAT)).await?;
+        self.marked_format().await?.ok_or_else(|| self.missing(&path))
     }
 
-    async fn oldest_format(&self) -> Result<u32> {
-        let (url, path) = (&self.at.url, self.path(MARK));
-        let absent = || error!(NotFound, "there is no backup at {url}: it has no file {MARK}");
-        let mark = self.read(&path, FILE_BYTES).await?.ok_or_else(absent)?;
+    /// The format that the mark names, unless it is missing or damaged.
+    async fn marked_format(&self) -> Result<Option<u32>> {
+        let mark = self.read(&self.path(MARK), FILE_BYTES).await?.unwrap_or_default();
         let text = String::from_utf8_lossy(&mark);
         let format = text.lines().next().and_then(|it| it.strip_prefix(HEADING)?.parse().ok());
-        self.check_format(format.ok_or_else(|| self.damaged(&path))?)
+        let advice = |it: &str| format!("{it}. If no later release wrote there, delete {MARK}");
+        let checked = format.filter(|&it| it > 0).map(|it| self.check_format(it)).transpose();
+        checked.map_err(|cause| cause.reworded(advice))
+    }
+
+    /// What the mark said, as far as the backups' own records show it.
+    async fn first_sound_format(&self, backups: &[Listed]) -> Result<u32> {
+        for Listed { id, .. } in backups.iter().filter(|it| it.is_finished) {
+            match self.root(id).await {
+                Err(cause) if cause.kind == ErrorKind::Corrupt => {}
+                read => return read.map(|(_, root)| root.format),
+            }
+        }
+        Ok(FORMAT)
     }
 
     fn check_format(&self, format: u32) -> Result<u32> {
@@ -115,7 +134,7 @@ impl Vault {
 
     /// The root record of the backup with this id, or of the newest, and its hash.
     pub async fn open(&self, id: Option<&str>) -> Result<(Digest, Root)> {
-        self.oldest_format().await?;
+        self.marked_format().await?;
         let (url, all) = (&self.at.url, self.list().await?);
         let advice = match all.iter().rfind(|it| it.is_finished) {
             Some(Listed { id, .. }) => format!("the newest that has finished is --backup {id}"),
@@ -131,12 +150,16 @@ impl Vault {
             Invalid,
             "backup {id} at {url} is unfinished: it was interrupted, or is still running; {advice}"
         );
+        self.root(id).await
+    }
+
+    async fn root(&self, id: &str) -> Result<(Digest, Root)> {
         let path = self.path(&format!("backups/{id}.finished"));
         let text = self.read(&path, FILE_BYTES).await?.ok_or_else(|| self.missing(&path))?;
         let digits = str::from_utf8(&text).ok().map(str::trim_end).filter(|it| it.len() == 32);
         let hash = digits.and_then(|it| it.parse().ok()).ok_or_else(|| self.damaged(&path))?;
         let root: Root = self.get(hash).await?;
         self.check_format(root.format)?;
-        if root.id == *id { Ok((hash, root)) } else { Err(self.damaged(&path)) }
+        if root.id == id { Ok((hash, root)) } else { Err(self.damaged(&path)) }
     }
 }
