@@ -6,8 +6,9 @@
 
 **Fix.** That list names only nodes that the catalog's leader hears. A part with none is read through the client's own node.
 
-**Still open.** The tester's script still fails. Probably the new leader has not yet missed the absent nodes when the read begins. The client must also go back to its own node when a keeper refuses its token.
+That was not enough, since a new leader counts a node as heard until it has had time to miss it. So the client also takes a refusal of its token as final only from a node that its user named,
+or that it has moved to. It passes over any other, as it does a node with another cluster's keys.
 
-**Tests.** `no_reader_is_sent_to_a_node_that_has_gone`, and that script in `open_bugs`, which is expected to fail.
+**Tests.** `no_reader_is_sent_to_a_node_that_has_gone` and `a_client_that_is_sent_to_another_cluster_goes_back_to_its_own`. The tester's script passes.
 
-**Cost.** None known; not timed.
+**Cost.** A token that is revoked during a transfer is tried on a part's keepers before it is refused. That was not timed.

@@ -296,6 +296,10 @@ impl Client {
             cause = stall(&http, node, ping_limit) => Err(cause),
         };
         let (status, wait, body) = answer.map_err(|cause| Miss::Lost(silence(cause)))?;
+        // A trial restore has the live cluster's keys, and for a while names its nodes as its own.
+        if status == StatusCode::UNAUTHORIZED && !self.nodes.is_chosen(node) {
+            return Err(Miss::Silent(refusal(node, status, &body)));
+        }
         self.nodes.answered(node);
         match wait {
             _ if status.is_success() => Ok(body),

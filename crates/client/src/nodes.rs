@@ -74,6 +74,11 @@ impl Nodes {
         }
     }
 
+    /// Whether the user named this node, or the client has moved to it.
+    pub fn is_chosen(&self, url: &Url) -> bool {
+        self.given.contains(url) || self.state.lock().current.as_ref() == Some(url)
+    }
+
     pub fn assume_answered(&self) {
         self.state.lock().has_answered = true;
     }

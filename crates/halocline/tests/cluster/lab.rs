@@ -40,12 +40,15 @@ pub struct Lab {
 pub struct Folder {
     dir: TempDir,
     env: Vec<(&'static str, OsString)>,
-    _turn: SemaphorePermit<'static>,
+    _turn: Option<SemaphorePermit<'static>>,
 }
 
 impl Folder {
     pub async fn new() -> Self {
-        let _turn = TURNS.acquire().await.unwrap();
+        Self::in_turn(Some(TURNS.acquire().await.unwrap()))
+    }
+
+    fn in_turn(_turn: Option<SemaphorePermit<'static>>) -> Self {
         let dir = TempDir::with_prefix_in("lab-", env!("CARGO_TARGET_TMPDIR")).unwrap();
         Self { dir, env: Vec::new(), _turn }
     }
@@ -92,6 +95,15 @@ impl Lab {
         let lab = Folder::new().await.start(flags).await;
         lab.settle().await;
         lab
+    }
+
+    /// Starts another cluster with the same keys, as a trial restore has.
+    pub async fn namesake(&self, flags: &str) -> Self {
+        let folder = Folder::in_turn(None);
+        let mut copy = Command::new("cp");
+        copy.arg("-a").arg(self.folder.path().join("secrets")).arg(folder.path());
+        assert!(copy.status().await.unwrap().success());
+        folder.start(flags).await
     }
 
     /// Starts the nodes that are not running.

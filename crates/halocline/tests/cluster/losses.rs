@@ -212,3 +212,19 @@ async fn no_reader_is_sent_to_a_node_that_has_gone() {
     eventually("it is retired", async || !lab.status().await.dead_nodes.is_empty()).await;
     eventually("it is not listed", async || !keepers(version).await.contains(&gone)).await;
 }
+
+#[tokio::test]
+async fn a_client_that_is_sent_to_another_cluster_goes_back_to_its_own() {
+    let mut lab = Lab::start("--nodes 1 --copies 1").await;
+    let other = lab.namesake("--nodes 1 --copies 1").await;
+    let token = lab.client.create_token("ann").await.unwrap().token;
+    lab.client = lab.client.for_token(&token).unwrap();
+    let mut upload = lab.start_upload("sea", &sea(1)).await.unwrap();
+    for part in &mut upload.parts {
+        part.keepers = vec![other.cluster.nodes[0].url.clone()];
+    }
+    assert_eq!(lab.send(upload, sea(1), |_| {}).await.unwrap().info.version, 1);
+
+    let refusal = other.client.for_token(&token).unwrap().status().await.unwrap_err();
+    assert_eq!(refusal.kind, ErrorKind::Unauthenticated);
+}
