@@ -26,7 +26,8 @@ def replace_file(path: str | os.PathLike[str], contents: bytes) -> None:
     target = Path(path).resolve()
     draft = target.with_name(f".halocline-plan-{uuid4().hex}")
     try:
-        with draft.open("xb") as file:
+        mode = 0o600 if target.exists() else 0o666
+        with open(draft, "xb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
             file.write(contents)
             file.flush()
             os.fsync(file.fileno())

@@ -1,8 +1,9 @@
 //! A file or folder that appears at its path whole or not at all.
 
 use std::{
-    fs::{self, File},
+    fs::{self, File, Permissions},
     io::{self, Read},
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
 
@@ -46,8 +47,11 @@ impl Draft {
             path => path,
         };
         let is_replacing_folder = is_replacing(&path, &kind, overwrite)? && path.is_dir();
-        let hidden =
-            tempfile::Builder::new().prefix(".halocline-export-").tempdir_in(parent(&path));
+        // What it replaces may be private.
+        let hidden = tempfile::Builder::new()
+            .prefix(".halocline-export-")
+            .permissions(Permissions::from_mode(0o700))
+            .tempdir_in(parent(&path));
         let hidden = hidden.map_err(|cause| failed(&path, &cause))?;
         let draft = Self { path, kind, overwrite, hidden };
         if is_replacing_folder {
@@ -157,7 +161,17 @@ pub fn failed(path: &Path, cause: &io::Error) -> Error {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::MetadataExt;
+
     use super::*;
+
+    #[test]
+    fn nobody_else_can_enter_a_draft() {
+        let folder = tempfile::tempdir().unwrap();
+        let kind = Kind { name: "file", is_at: Path::is_file, is_empty: is_empty_file };
+        let draft = Draft::new(&folder.path().join("sea.nc"), kind, true).unwrap();
+        assert_eq!(draft.hidden.path().metadata().unwrap().mode() & 0o777, 0o700);
+    }
 
     #[test]
     fn an_export_that_arrives_after_the_last_look_is_not_replaced() {

@@ -4,7 +4,7 @@ use std::{
     collections::{BTreeMap, HashMap},
     fs::{self, File},
     io::{self, Write},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use bytes::Bytes;
@@ -24,9 +24,14 @@ use crate::{
 
 const STORE: Kind = Kind {
     name: "Zarr store",
-    is_at: |path| ["zarr.json", ".zgroup", ".zarray"].iter().any(|key| path.join(key).is_file()),
+    is_at: |path| metadata_in(path).is_some(),
     is_empty: |path| fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_none()),
 };
+
+/// The file that makes a folder a Zarr group or array.
+pub(super) fn metadata_in(folder: &Path) -> Option<PathBuf> {
+    ["zarr.json", ".zgroup", ".zarray"].iter().map(|key| folder.join(key)).find(|it| it.is_file())
+}
 
 /// A Zarr v3 store being written in a hidden folder beside its path. Dropping it removes the folder.
 pub struct ZarrExport {

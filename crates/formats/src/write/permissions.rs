@@ -1,7 +1,7 @@
 //! Keeping a replaced export as private as it was.
 
 use std::{
-    fs::{self, File, Permissions},
+    fs::{self, File, Metadata, Permissions},
     io,
     os::unix::fs::{MetadataExt, PermissionsExt, fchown},
     path::Path,
@@ -12,6 +12,7 @@ use rustix::{
     io::Errno,
 };
 
+use super::export::metadata_in;
 use crate::files::if_there;
 
 const ACCESS_LIST: &str = "system.posix_acl_access";
@@ -19,28 +20,26 @@ const ACCESS_LIST: &str = "system.posix_acl_access";
 const LIST_BYTES: usize = 64 << 10;
 const GROUP_BITS: u32 = 0o070;
 
-/// Gives `new` the permissions of `old`, if that exists. In a store, each folder gets those of the
-/// old store, and each file those of a file at its top.
+/// Gives `new` the permissions of `old`, if that exists, and each part of a store those of the part
+/// that it replaces.
 pub fn keep_permissions(old: &Path, new: &Path) -> io::Result<()> {
-    if old.is_dir() && new.is_dir() {
-        let top = fs::read_dir(old)?.map(|it| Ok(it?.path())).collect::<io::Result<Vec<_>>>()?;
-        if let Some(file) = top.iter().filter(|it| it.is_file()).min() {
-            copy_within(new, old, file)?;
-        }
+    if let Some(file) = metadata_in(old).filter(|_| new.is_dir()) {
+        copy_within(old, new, old, &file)?;
     }
     copy(old, new)
 }
 
-fn copy_within(new: &Path, folder: &Path, file: &Path) -> io::Result<()> {
+/// A part that replaces none takes after the nearest old `folder`, or the nearest old metadata `file`.
+fn copy_within(old: &Path, new: &Path, folder: &Path, file: &Path) -> io::Result<()> {
     for entry in fs::read_dir(new)? {
-        let path = entry?.path();
-        if path.is_dir() {
-            copy_within(&path, folder, file)?;
-        }
-        let like = if path.is_dir() { folder } else { file };
-        let [own, due] = [path.metadata()?, like.metadata()?].map(|it| (it.mode(), it.gid()));
-        if own != due {
-            copy(like, &path)?;
+        let name = entry?.file_name();
+        let (old, new) = (old.join(&name), new.join(&name));
+        if new.is_dir() {
+            let folder = if old.is_dir() { &old } else { folder };
+            copy_within(&old, &new, folder, metadata_in(&old).as_deref().unwrap_or(file))?;
+            copy(folder, &new)?;
+        } else {
+            copy(if old.is_file() { &old } else { file }, &new)?;
         }
     }
     Ok(())
@@ -49,12 +48,15 @@ fn copy_within(new: &Path, folder: &Path, file: &Path) -> io::Result<()> {
 /// Copies the owner, group, access list and mode.
 fn copy(old: &Path, new: &Path) -> io::Result<()> {
     let Some(due) = if_there(old.metadata())? else { return Ok(()) };
+    let rights = |it: &Metadata| (it.uid(), it.gid(), it.mode());
+    let (due_list, own_list) = (access_list(old)?, access_list(new)?);
     let file = File::open(new)?;
+    let before = rights(&file.metadata()?);
     // Only root may give a file away, and others may choose only among their own groups.
     fchown(&file, None, Some(due.gid())).ok();
     fchown(&file, Some(due.uid()), None).ok();
-    match (access_list(old)?, access_list(new)?) {
-        (Some(list), _) => fsetxattr(&file, ACCESS_LIST, &list, XattrFlags::empty())?,
+    match (&due_list, &own_list) {
+        (Some(list), _) => fsetxattr(&file, ACCESS_LIST, list, XattrFlags::empty())?,
         (None, Some(_)) => fremovexattr(&file, ACCESS_LIST)?,
         (None, None) => {}
     }
@@ -65,7 +67,8 @@ fn copy(old: &Path, new: &Path) -> io::Result<()> {
     if own.mode() != mode {
         file.set_permissions(Permissions::from_mode(mode))?;
     }
-    file.sync_all()
+    let is_unchanged = before == rights(&file.metadata()?) && due_list == own_list;
+    if is_unchanged { Ok(()) } else { file.sync_all() }
 }
 
 fn access_list(path: &Path) -> io::Result<Option<Vec<u8>>> {
