@@ -193,6 +193,34 @@ def test_only_a_dataset_takes_its_variables_too(tmp_path: Path) -> None:
         assert_same(new.client["sea.temp"].read(), data.values)
 
 
+@pytest.mark.parametrize("is_purged", [False, True])
+def test_an_undo_after_a_restore_does_not_mix_two_writes(tmp_path: Path, is_purged: bool) -> None:
+    url = f"file://{tmp_path}/vault"
+    with site_at(tmp_path, "old", nodes=1) as old, site_at(tmp_path, "new", nodes=1) as new:
+        for run in 1, 2:
+            write = (sea(5) * 0 + run).to_dataset(name="temp").assign_attrs(run=run)
+            old.client.put("sea", write, overwrite=True)
+        if not is_purged:
+            old.cluster.run("restore", "sea")
+        old.cluster.run("backup", url)
+        site = old if is_purged else new
+        for name in ["sea", "sea.temp"] * is_purged:
+            site.client.delete(name, purge=True)
+        site.cluster.run("restore-backup", url)
+        assert "restore the right one first" in refusal(site, "restore", "sea")
+        site.cluster.run("restore", "sea.temp")
+        site.cluster.run("restore", "sea")
+        found = site.client.dataset("sea").compute()
+        assert found.attrs["run"] == found.temp.max() == (1 if is_purged else 2)
+
+
+def test_a_ttl_that_was_asked_for_outlasts_a_restore_and_an_append(old: Site) -> None:
+    with site_at(old.folder, "appended") as new:
+        new.cluster.run("restore-backup", f"file://{old.folder}/vault", "--only", "heat")
+        new.client.put("heat", sea(200)[150:151], append_dim="time")
+        assert re.search(r"heat +ana .* [89]d", new.cluster.run("du").stdout)
+
+
 def flip(path: Path) -> None:
     data = bytearray(path.read_bytes())
     data[len(data) // 2] ^= 0x40

@@ -66,6 +66,9 @@ pub struct Tenure {
     pub is_computed: bool,
     /// What is left of its time to live.
     pub expires_in_ms: Option<u64>,
+    /// Whether its user asked for that time, which otherwise comes from the policy.
+    #[serde(default)]
+    pub is_ttl_asked: bool,
 }
 
 /// What a job that brings a version back from a backup must know of it, besides its cells.

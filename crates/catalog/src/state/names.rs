@@ -44,6 +44,9 @@ pub(super) struct Name {
     /// For each readable version, the restored ones that have taken some of its charge, and how much.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub taken: BTreeMap<u64, BTreeMap<u64, u64>>,
+    /// The last version that a user made by restoring this name alone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub chosen: Option<u64>,
 }
 
 /// A readable version.

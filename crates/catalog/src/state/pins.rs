@@ -90,6 +90,7 @@ impl State {
                     is_current,
                     is_computed: entry.is_computed,
                     expires_in_ms: expires_ms.map(|at_ms| at_ms.saturating_sub(self.clock_ms)),
+                    is_ttl_asked: is_current && name.is_ttl_asked,
                 };
                 versions.push((entry.clone(), tenure));
             }

@@ -3,7 +3,7 @@
 use halocline_core::{Digest, JobId, Result, error};
 use serde::{Deserialize, Serialize};
 
-use super::{State, names::Entry};
+use super::{State, expiry::Deadline, names::Entry};
 use crate::{
     Policy, RestorePart, Revival, Revived, SpaceRules, Submission, Undo, Version, name_is_taken,
     timeouts,
@@ -96,7 +96,8 @@ impl State {
         let &Revival { backup, number, ref tenure, part, .. } = revival;
         let left_ms = tenure.expires_in_ms.map(|it| it.max(timeouts::RECOVERY_REPRIEVE_MS));
         let expires_ms = left_ms.map(|it| self.clock_ms.saturating_add(it));
-        self.publish(version, Entry { is_computed: tenure.is_computed, ..entry }, expires_ms);
+        let deadline = Deadline { expires_ms, is_asked: tenure.is_ttl_asked };
+        self.publish(version, Entry { is_computed: tenure.is_computed, ..entry }, deadline);
         let last = LastRevival { backup, number_there: number, number_here: version.number, part };
         let floor = part.map_or(0, |it| it.floor);
         if part.is_some_and(|it| it.is_whole) {

@@ -49,10 +49,14 @@ impl State {
             error!(Gone, "{name:?} has no replaced or removed version that is still kept")
         })?;
         let old = self.entry(name, Some(number))?;
-        ensure!(old.superseded_ms.is_some(), Conflict, "{name}@{number} is current already");
+        let is_past = old.superseded_ms.is_some() || self.has_drifted(name, number);
+        ensure!(is_past, Conflict, "{name}@{number} is current already");
         self.check_return(name, number, terms)?;
         if self.rules < WHOLE_SINCE_RULES || !is_record(&self.record(old).schema.dims) {
-            return Ok(self.make_current(name, number, terms));
+            let version = self.make_current(name, number, terms);
+            let chosen = (self.rules >= WHOLE_SINCE_RULES).then_some(version.number);
+            self.amend(name, |name| name.chosen = chosen);
+            return Ok(version);
         }
 
         let (variables, mut returning) = (self.variables_of(name, number), BTreeMap::new());
@@ -94,6 +98,13 @@ impl State {
         Ok(record)
     }
 
+    /// Whether a variable has been written or removed since this record was published.
+    fn has_drifted(&self, name: &str, number: u64) -> bool {
+        let published = self.members(name, number).published.unwrap_or_default();
+        let now = |variable: &String| self.current_number(&array_name(name, variable));
+        published.iter().any(|(variable, &then)| then.is_some() && then != now(variable))
+    }
+
     /// The version that a variable is to have, if that is known. A number means what that write
     /// published, and an undo what the next write replaced.
     fn due(
@@ -124,7 +135,7 @@ impl State {
     /// unless a user has chosen that by restoring it.
     fn check_chosen(&self, name: &str, number: u64, array: &str) -> Result<()> {
         ensure!(
-            self.open(array, None).ok().is_none_or(|it| it.restored_from.is_some()),
+            self.current_number(array).is_none_or(|now| self.names[array].chosen == Some(now)),
             Gone,
             "it is not known which version of {array} the dataset {name}@{number} had; restore the \
              right one first, and then the dataset"

@@ -20,6 +20,7 @@ fn revival(request_id: &str, number: u64) -> Submission {
         is_current: number == 7,
         is_computed: false,
         expires_in_ms: None,
+        is_ttl_asked: false,
     };
     let revival = Revival {
         backup: ID,

@@ -216,6 +216,17 @@ fn a_dataset_that_was_replaced_name_by_name_is_restored_after_its_variables() {
 }
 
 #[test]
+fn the_current_number_brings_back_a_variable_that_was_written_since() {
+    let mut state = State::with_sea();
+    assert_eq!(kind(state.bring_back("sea", Some(1))), Some(ErrorKind::Conflict));
+    state.create("sea.v", &[[1, 2, 3]]);
+    state.bring_back("sea", Some(1)).unwrap();
+    assert_eq!(state.origins(), [Some(1), None, Some(1)]);
+    state.bring_back("sea", None).unwrap();
+    assert_eq!(state.origins(), [Some(1), None, Some(2)]);
+}
+
+#[test]
 fn an_append_and_its_undo_pass_over_a_removed_variable() {
     let mut state = State::with_sea();
     state.rm("rm", "sea.v", false).unwrap();
