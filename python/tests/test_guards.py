@@ -86,7 +86,7 @@ def test_two_waiters_on_an_append_that_lost_a_race_append_it_once(tmp_path: Path
     ):
         client = halocline.connect(cluster.dir)
         for name in (client.put(fresh(), cells).name for _ in range(10)):
-            append = partial(client.import_files, name, append_dim="step")
+            append = partial(client.import_files, name, append_dim="step", key="none")
             jobs = list(pool.map(append, [f"file://{files}/a.nc"] * 2))
             for job in jobs:
                 list(pool.map(halocline.Job.result, [job, job]))

@@ -148,9 +148,10 @@ def test_the_same_import_after_a_crash_appends_once(
         else:
             again = cluster.run(*command, check=not by_nodes)
             assert "earlier run of this command" in again.stdout + again.stderr
+            assert "cells of this file" in cluster.run(*command, check=False).stderr
             assert client["log"].shape == (3, 2)
-        # Once the user has been told, or the cells are gone, the same command is a new append.
-        cluster.run(*command)
+        # It is a new append once the cells are gone, or if the user asks for them twice.
+        cluster.run(*command, *([] if is_rebuilt else ["--key=none"]))
         assert client["log"].shape == (4, 2)
 
 
@@ -182,7 +183,9 @@ def test_all_who_wait_for_a_lost_append_meet_in_one_new_job(tmp_path: Path) -> N
         client.put("log", step)
 
         def append(_: int) -> halocline.Job:
-            return client.import_files("log", f"file://{files}/new.nc", append_dim="time")
+            return client.import_files(
+                "log", f"file://{files}/new.nc", append_dim="time", key="none"
+            )
 
         with ThreadPoolExecutor(8) as pool:
             jobs = list(pool.map(append, range(4)))

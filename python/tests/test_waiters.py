@@ -17,7 +17,7 @@ def test_waiters_meet_in_one_job_though_the_file_is_touched(
     (cells := xr.DataArray([1.0], dims="step", name="v")).to_netcdf(path := tmp_path / "a.nc")
     with importer(tmp_path) as files:
         files.client.put(name := fresh(), cells)
-        job = files.client.import_files(name, f"file://{path}", append_dim="step")
+        job = files.client.import_files(name, f"file://{path}", append_dim="step", key="none")
         job.result(60)
         lost = job._record | {"state": "failed", "error": {"kind": "conflict", "message": "moved"}}
 

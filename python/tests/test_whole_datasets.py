@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 
 import halocline
 from conftest import Cluster, started
@@ -310,7 +311,11 @@ def test_an_append_that_has_ended_is_repeated_only_on_purpose(
     site.run(*command)
     client.put(command[2], rows(2) if command[2] == name else rows(2).u, append_dim="obs")
     assert "once more" in site.run(*command, check=False).stderr
+    for _ in range(2):
+        assert "cells of this file" in site.run(*command, check=False).stderr
     assert client[f"{name}.u"].read().tolist() == [0, 1, 2]
+    (folder / "copy").write_bytes(path.read_bytes())
+    (folder / "copy").rename(path)
     site.run(*command)
     # A new file of the same name is no repeat, and nor is one whose steps have been undone.
     rows(3, 4).to_netcdf(folder / "new")
@@ -319,6 +324,44 @@ def test_an_append_that_has_ended_is_repeated_only_on_purpose(
     client.restore(command[2])
     site.run(*command)
     assert client[f"{name}.u"].read().tolist() == [0, 1, 2, 1, 3, 4]
+
+
+@pytest.mark.parametrize("ending", [".nc", ".zarr"])
+def test_an_array_knows_the_files_that_were_appended(
+    site: Cluster, client: Client, folder: Path, ending: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """No note of a client is needed, and a file with equal cells is another file."""
+    client.put(name := fresh(), rows(0).u)
+    (own := folder / name).mkdir()
+    first, second, third = paths = [own / f"{nth}{ending}" for nth in range(3)]
+    for path in paths:
+        if ending == ".nc":
+            rows(1, names="u").to_netcdf(path)
+        else:
+            rows(1, names="u").to_zarr(path, consolidated=False)
+    for path in first, second:
+        client.import_files(name, path.as_uri(), append_dim="obs").result()
+    client.put(name, np.array([2.0]), append_dim="obs")
+    client.put(name, np.array([2.0]), append_dim="obs")
+    client.put(name, np.array([-1.0]), region={"obs": slice(0, 1)})
+    with pytest.raises(Invalid, match="cells of this file"):
+        client.import_files(name, first.as_uri(), append_dim="obs").result()
+    monkeypatch.chdir(own)
+    for path in first, Path(second.name), Path("..", name, second.name):
+        done = site.run("import", path, name, "--append-dim=obs", check=False)
+        assert "cells of this file" in done.stderr
+    site.run("import", third, name, "--append-dim=obs")
+    site.run("import", first, name, "--append-dim=obs", "--key=none")
+    assert client[name].read().tolist() == [-1, 1, 1, 2, 2, 1, 1]
+
+
+def test_a_bare_zarr_array_is_appended_by_position(
+    site: Cluster, client: Client, folder: Path
+) -> None:
+    client.put(name := fresh(), xr.DataArray([0.0], attrs={"units": "m"}))
+    zarr.create_array(store := folder / fresh(), data=np.ones(1))
+    site.run("import", store, name, "--append-dim=dim_0")
+    assert client[name].read().tolist() == [0, 1]
 
 
 @pytest.mark.parametrize("reader", ["", "file://", "python"])

@@ -12,6 +12,8 @@ pub const NAME_BYTES: usize = 200;
 pub const LABEL_BYTES: usize = 64 << 20;
 /// Coordinates of an array.
 pub const COORDS: usize = 1024;
+/// Files that an array remembers having had appended along a dimension without labels.
+pub const APPENDED_FILES: usize = 1 << 16;
 /// Files in one import.
 pub const IMPORT_FILES: usize = 1 << 19;
 /// Bytes of a URL or a pattern that an import or an export names. Linux allows no longer a path.

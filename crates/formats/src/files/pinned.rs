@@ -1,7 +1,7 @@
 //! Files held to the state in which an import first saw them.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
@@ -21,6 +21,13 @@ pub struct Pins(BTreeMap<u64, Stamp>);
 impl FromIterator<(PathBuf, Stamp)> for Pins {
     fn from_iter<I: IntoIterator<Item = (PathBuf, Stamp)>>(files: I) -> Self {
         Self(files.into_iter().map(|(path, stamp)| (key(&path), stamp)).collect())
+    }
+}
+
+impl Pins {
+    /// The stamps, in an order that no path affects.
+    pub fn stamps(&self) -> BTreeSet<Stamp> {
+        self.0.values().copied().collect()
     }
 }
 

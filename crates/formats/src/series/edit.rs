@@ -110,6 +110,7 @@ impl<'a> Labelled<'a> {
         }
         later.complete(self.later);
         later.unkept = self.later.unkept.clone();
+        later.sources = self.later.sources.clone();
         later.take_rounding(self.later);
         later.take_rounding(new.later);
         later
@@ -258,6 +259,7 @@ impl<'a> Labelled<'a> {
         follow::check(&[self.part(), new.part()], &coords, dim, key.as_ref())?;
         if key.is_none() {
             self.later.unkept.check_dates(&Unkept::of(self, new, dim))?;
+            self.later.sources.check(&new.later.sources, dim)?;
         }
         let mut labels = Labels { attrs, coords };
         room::make_room(&mut labels, dim);

@@ -14,7 +14,7 @@ use super::{
     LaterMeanings, Series, agree,
     alike::{self, GridCoord},
     coords,
-    later::Unkept,
+    later::{Sources, Unkept},
     order, room,
 };
 use crate::{
@@ -88,6 +88,8 @@ pub struct Header {
     labels: Digest,
     /// See [`Description::state`].
     state: Digest,
+    /// See [`Address::mark`]. Only a file that is written to an array which exists has one.
+    mark: u64,
 }
 
 impl Header {
@@ -174,7 +176,7 @@ impl Question {
     /// Reads one file's header.
     pub fn ask(&self, files: &Arc<dyn Files>, path: &Path) -> Result<Header> {
         let file = self.describe(files, path);
-        file.and_then(|file| self.header(path, file)).map_err(about_file(path))
+        file.and_then(|file| self.header(files, path, file)).map_err(about_file(path))
     }
 
     /// Does [`Survey::finish`] for headers that were read with this question.
@@ -197,6 +199,11 @@ impl Question {
         }
         if let Some(dim) = dim {
             labels = coords::join(labels, &headers, dim, self.key.as_ref())?;
+            if self.onto.is_some() {
+                let mut record = LaterMeanings::read(&labels.attrs);
+                record.sources = Sources::of(headers.iter().map(|it| it.mark), dim);
+                record.write(&mut labels.attrs);
+            }
         }
         Ok((order::series(headers, dim.as_deref())?, labels))
     }
@@ -236,7 +243,7 @@ impl Question {
         Ok(file)
     }
 
-    fn header(&self, path: &Path, file: Description) -> Result<Header> {
+    fn header(&self, files: &Arc<dyn Files>, path: &Path, file: Description) -> Result<Header> {
         let Description { address, mut schema, mut stored_chunks, packing, labels, .. } = file;
         let meaning = Meaning::of_labels(file.variable.as_deref(), &labels);
         let later = LaterMeanings::read(&labels.attrs);
@@ -244,6 +251,7 @@ impl Question {
         let unkept = later.unkept.for_joining(self.dim.as_deref().unwrap_or_default());
         let left_out = room::left_out(&labels.attrs).map(Into::into).collect();
         let digest = Digest::of_value(&labels);
+        let mark = if self.onto.is_some() { address.mark(&**files, digest)? } else { 0 };
         let new_axis = match self.dim.as_deref() {
             None => schema.dims.is_empty().then_some(ExportedGrid::SCALAR_AXIS),
             dim => dim
@@ -289,6 +297,7 @@ impl Question {
             unkept,
             labels: digest,
             state: file.state,
+            mark,
         })
     }
 }

@@ -8,7 +8,9 @@ use crate::cf::{self, ASSUME_SAME, Meaning};
 impl Labelled<'_> {
     /// Whether these are cells and nothing else, as NumPy's are. Those go by position.
     pub(super) fn is_bare(self) -> bool {
-        self.variable.is_none() && *self.labels == Labels::default()
+        let Labels { attrs, coords } = self.labels;
+        let has_attrs = attrs.keys().any(|name| name != Labels::LATER_MEANINGS);
+        self.variable.is_none() && coords.is_empty() && !has_attrs && self.later.is_silent()
     }
 
     /// Refuses new cells that lack the array's units, or one of its coordinates. They are appended

@@ -5,6 +5,7 @@
 //! unknown, so the record is an attribute that users never see. It also has the grid mapping,
 //! which a file keeps in a variable of its own.
 
+mod sources;
 mod unkept;
 
 use std::collections::BTreeMap;
@@ -12,7 +13,7 @@ use std::collections::BTreeMap;
 use halocline_core::{Attrs, Coord, CoordValues, DType, Labels, Result};
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::unkept::Unkept;
+pub(super) use self::{sources::Sources, unkept::Unkept};
 use super::Labelled;
 use crate::cf::{self, Meaning, Rounding, Span};
 
@@ -30,6 +31,9 @@ pub struct LaterMeanings {
     rewritten: BTreeMap<String, Rounding>,
     #[serde(default, skip_serializing_if = "Unkept::is_empty")]
     pub(super) unkept: Unkept,
+    /// The files that were appended, or in a new part, those that it comes from.
+    #[serde(default, skip_serializing_if = "Sources::is_empty")]
+    pub(super) sources: Sources,
 }
 
 impl LaterMeanings {
@@ -80,6 +84,14 @@ impl LaterMeanings {
         self.note_rounding(&array.labels.coords, joined);
         self.note_rounding(&new.labels.coords, joined);
         self.unkept.add(Unkept::of(array, new, dim), dim);
+        if cf::index(joined, dim).is_none() && cf::clocks(joined, dim).is_empty() {
+            self.sources.add(&new.later.sources, dim);
+        }
+    }
+
+    /// Whether it says nothing of the cells.
+    pub(super) fn is_silent(&self) -> bool {
+        Self { sources: Sources::default(), ..self.clone() } == Self::default()
     }
 
     /// Records some dates along `dim` that are not kept as coordinates.

@@ -83,7 +83,7 @@ impl Bookmark {
                 Conflict,
                 "an earlier run of this command has appended these files, as {name}@{version}, so \
                  nothing was added; to append them a second time, run the command once more, with \
-                 --key none if their steps have dates"
+                 --key none"
             ));
         }
         self.file.set_len(0).ok();

@@ -1,0 +1,73 @@
+//! The files that have been appended to an array, where no label tells its steps apart.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use halocline_core::{Result, ensure, limits};
+use serde::{Deserialize, Serialize};
+
+/// The hexadecimal digits of one file's mark.
+const DIGITS: usize = 16;
+
+/// For each dimension, the marks of its files as one text, from the earliest.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sources(BTreeMap<String, String>);
+
+impl Sources {
+    /// Those of one part, given a hash of each file's place and state.
+    pub fn of(marks: impl Iterator<Item = u64>, dim: &str) -> Self {
+        Self([(dim.into(), marks.map(|mark| format!("{mark:0DIGITS$x}")).collect())].into())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The marks of a part. A series may be joined along another dimension than the one that grows.
+    fn all(&self) -> impl Iterator<Item = &[u8]> {
+        self.0.values().flat_map(|marks| marks.as_bytes().chunks(DIGITS))
+    }
+
+    /// Refuses a part that has a file which was appended along `dim` before.
+    pub fn check(&self, new: &Self, dim: &str) -> Result<()> {
+        let own = BTreeSet::from_iter(new.all());
+        let earlier = self.0.get(dim).map_or("", String::as_str).as_bytes();
+        let repeats = BTreeSet::from_iter(earlier.chunks(DIGITS).filter(|it| own.contains(it)));
+        let which = match own.len() {
+            1 => "this file".into(),
+            _ => format!("{} of these files", repeats.len()),
+        };
+        ensure!(
+            repeats.is_empty(),
+            Invalid,
+            "it already has the cells of {which}, so nothing was added; to append cells a second \
+             time, import a copy of their file, or give --key none (key in Python and HTTP)"
+        );
+        Ok(())
+    }
+
+    /// Adds those of a part along `dim`, and forgets the earliest if there are too many.
+    pub fn add(&mut self, new: &Self, dim: &str) {
+        if new.is_empty() {
+            return;
+        }
+        let mut marks = self.0.remove(dim).unwrap_or_default().into_bytes();
+        marks.extend(new.all().flatten());
+        let start = marks.len().saturating_sub(limits::APPENDED_FILES * DIGITS);
+        self.0.insert(dim.into(), String::from_utf8_lossy(&marks[start..]).into());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_earliest_files_are_forgotten() {
+        let (mut all, most) = (Sources::default(), limits::APPENDED_FILES as u64);
+        all.add(&Sources::of(0..most, "obs"), "obs");
+        all.add(&Sources::of(most..=most, "obs"), "obs");
+        let is_new = |mark, dim| all.check(&Sources::of(mark..=mark, dim), dim).is_ok();
+        assert_eq!([0, 1, most, most + 1].map(|it| is_new(it, "obs")), [true, false, false, true]);
+        assert!(is_new(1, "station"));
+    }
+}

@@ -1,0 +1,15 @@
+# A file without labels was appended again by its second repeat
+
+**Found by** the tester of files. It was the limit of [an earlier fix](append-killed-as-it-ended.md): the command line refused only the first repeat, and Python and HTTP refused none.
+
+**Cause.** Only a note on the client knew of the append. It was removed by the first refusal, so that a deliberate repeat could pass.
+
+**Fix.** The array's hidden record keeps 64 bits for each file that is appended along a dimension without labels: a hash of its real path, its state, the variable and its labels (`series/later/sources.rs`). An append with no key is refused if it has such a file. The record is committed with the cells, so it holds for every client and for two at once, and an undo takes it back. A deliberate repeat is a copy of the file, or has `--key none`, which the manual says takes any step twice.
+
+**What cannot be fixed.** Take two programs that call `put` with the same bare cells. One was killed just after the call returned, and has been started again. The other has measured the same values again. The cluster gets the same requests from both, apart from ids that each call draws afresh, and must refuse the first and take the second. The manual promises that bare cells go by position, so refusing both is no fix. The same holds for a file that is written or downloaded again. Only the caller can say which it is, and a key says that. The manual has the limit and the recipe.
+
+**Rejected.** A hash of the cells would refuse a second dry day. The state without the path would take two objects of a bucket for one, if they have equal cells and were uploaded in the same second.
+
+**Tests.** `test_an_array_knows_the_files_that_were_appended`, and `test_an_append_that_has_ended_is_repeated_only_on_purpose`, which had required the second repeat to be taken, and now requires a copy for that. `test_the_same_import_after_a_crash_appends_once` had required that too, and now checks the refusal first. The three tests of waiters, which append one file several times on purpose, give `key="none"`. `test_a_bare_zarr_array_is_appended_by_position` checks that the record does not count as a label.
+
+**Cost.** A program that appends one unchanged file twice on purpose, as 0.4.0 allowed, needs `--key none` once. Such an array's labels grow by 16 bytes a file, up to 1 MiB. A write to an existing array resolves each file's folder once. Not timed.
