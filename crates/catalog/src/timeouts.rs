@@ -99,6 +99,8 @@ pub fn heartbeat_reply(nodes: usize) -> Duration {
 
 /// How long the test of a disk may take before the disk counts as stalled. A busy disk must pass.
 pub const DISK_STALL: Duration = seconds(20);
+/// How long a roll call waits for a node to test its disks.
+pub const ROLL_CALL: Duration = seconds(2);
 /// How long a call may wait on a node whose disk has stalled, before it is refused.
 pub const STALLED_CALL: Duration = seconds(3);
 /// A node that comes back for less than this, or than half of `--dead-after`, is taken to have

@@ -1,6 +1,9 @@
-//! Opening a dataset.
+//! Opening a dataset, and the roll call before one is published.
 
-use halocline_core::{ErrorKind, Result, dataset, error};
+use std::collections::BTreeSet;
+
+use futures::future::join_all;
+use halocline_core::{ErrorKind, NodeId, Peer, Result, dataset, error};
 
 use super::Catalog;
 use crate::{DatasetVersions, wire::read};
@@ -28,5 +31,15 @@ impl Catalog {
                 found => return Ok((variables.into(), found?)),
             }
         }
+    }
+
+    /// The holders of some drafts that do not answer for their copies now. The leader would take a
+    /// second or more to miss them. This node makes the calls, since there may be hundreds.
+    pub(super) async fn missing_holders(&self, drafts: &[String]) -> Result<BTreeSet<NodeId>> {
+        let holders = self.read(read::DraftHolders { drafts: drafts.into() }).await?;
+        let call = async |node: &Peer| {
+            (self.0.node.link.call_roll(node).await != Ok(Some(true))).then_some(node.id)
+        };
+        Ok(join_all(holders.iter().map(call)).await.into_iter().flatten().collect())
     }
 }

@@ -7,15 +7,7 @@ use halocline_core::{ErrorKind, NodeId, Peer, Result};
 use tokio::time::{sleep, timeout};
 
 use super::Catalog;
-use crate::{
-    Outlook, Status,
-    state::change,
-    timeouts,
-    wire::{Request, read},
-};
-
-/// How long a roll call waits for a node to test its disks.
-const DISK_TEST: Duration = Duration::from_secs(2);
+use crate::{Outlook, Status, state::change, timeouts, wire::read};
 
 impl Catalog {
     /// What would be left if the nodes with these ids or addresses stopped now.
@@ -65,8 +57,7 @@ impl Catalog {
         let greetings = link.greet_members(alive.cloned().collect()).await;
         // A busy disk needs more time than a node that has died should cost.
         let call = |node: Peer| async move {
-            let answer = timeout(DISK_TEST, link.send(&node, &Request::RollCall)).await;
-            answer.map_or(may_be_busy, |it| matches!(it, Ok(true))).then_some(node.id)
+            link.call_roll(&node).await.is_ok_and(|it| it.unwrap_or(may_be_busy)).then_some(node.id)
         };
         let present = greetings.into_iter().filter(|it| it.registered).map(|it| call(it.from));
         for node in join_all(present).await.into_iter().flatten() {

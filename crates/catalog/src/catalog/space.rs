@@ -12,7 +12,10 @@ use crate::{
 impl Catalog {
     /// Changes names or rules on a user's behalf. A repeat of the same request gets the first
     /// answer.
-    pub async fn act(&self, request_id: &str, user: &User, act: Act) -> Result<Acted> {
+    pub async fn act(&self, request_id: &str, user: &User, mut act: Act) -> Result<Acted> {
+        if let Act::Publish(publication) = &mut act {
+            publication.silent = self.missing_holders(&publication.drafts).await?;
+        }
         self.write(change::Act { request_id: request_id.into(), user: user.clone(), act }).await
     }
 

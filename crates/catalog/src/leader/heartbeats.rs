@@ -74,6 +74,29 @@ impl Service {
         })
     }
 
+    /// Whether a node that has missed another's roll call is lost. A call that gets no answer proves
+    /// nothing, since a link may be broken or a disk busy. The node's next heartbeat then decides.
+    pub async fn finds_lost(&self, node: NodeId) -> bool {
+        let heard = || {
+            let liveness = self.liveness.lock();
+            (!liveness.silent().contains(&node)).then(|| liveness.health(node).heartbeats)
+        };
+        let member = || {
+            let state = &self.voter.metadata().state;
+            state.incarnation(node).map(|_| state.peer(node))
+        };
+        let Some((before, peer)) = heard().zip(member()) else { return true };
+        if let Ok(Some(is_present)) = self.link.call_roll(&peer).await {
+            return !is_present;
+        }
+        // A leader that has stepped down counts no silence.
+        let deadline = Instant::now() + timeouts::REQUEST;
+        while heard() == Some(before) && member().is_some() && Instant::now() < deadline {
+            sleep(timeouts::RAFT_POLL).await;
+        }
+        heard() <= Some(before)
+    }
+
     /// Counts silence, and greets the nodes whose heartbeats are wanted. A greeting also tells a
     /// node of the new leader, and lets a node that has lost its disk find the cluster again.
     pub async fn watch_heartbeats(&self) {

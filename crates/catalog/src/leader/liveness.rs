@@ -24,6 +24,8 @@ const GREETINGS_A_TICK: usize = 32;
 pub(super) struct Health {
     /// Its last heartbeat to this leader.
     pub heartbeat: Option<Heartbeat>,
+    /// How many of its heartbeats have counted.
+    pub heartbeats: u64,
     /// Whether it has said since then that it is about to stop.
     pub is_stopping: bool,
     pub silence: Duration,
@@ -84,6 +86,7 @@ impl Liveness {
             health.lost = health.lost.saturating_sub(health.silence);
         }
         (health.heartbeat, health.silence) = (Some(heartbeat.clone()), Duration::ZERO);
+        health.heartbeats += 1;
         health.is_stopping = false;
         if heartbeat.seated {
             health.absence = Duration::ZERO;

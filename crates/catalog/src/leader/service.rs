@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::future::join_all;
 use halocline_core::{NodeId, Peer, Result, ensure};
 use halocline_platform::MESSAGE_BYTES;
 use openraft::{ReadPolicy, raft::linearizable_read::LinearizerOption};
@@ -185,6 +186,11 @@ impl Service {
         if !matches!(change, Change::Register(_)) && !self.is_open(&self.voter.metadata()) {
             return Err(Refusal::retry("the cluster is still being founded"));
         }
+        if let Change::Act(change::Act { act: Act::Publish(publication), .. }) = &mut change {
+            let lost = async |&node: &NodeId| self.finds_lost(node).await.then_some(node);
+            let lost = join_all(publication.silent.iter().map(lost)).await;
+            publication.silent = lost.into_iter().flatten().collect();
+        }
         let mut burden = self.voter.metadata().state.burden(&change);
         if matches!(burden, Burden::Answered(_)) {
             self.confirm(ReadPolicy::ReadIndex).await?;
@@ -213,7 +219,7 @@ impl Service {
             self.date_share(share)?;
         }
         if let Change::Act(change::Act { act: Act::Publish(publication), .. }) = &mut change {
-            publication.silent.clone_from(self.liveness.lock().silent());
+            publication.silent.extend(self.liveness.lock().silent());
         }
         if let Change::Finish(finish) = &change {
             let silent = self.liveness.lock().silent().clone();

@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed};
 
 use futures::{StreamExt, stream};
+use halocline_core::{Peer, Result};
 use tokio::time::timeout;
 
 use super::{Link, envelope};
@@ -132,6 +133,12 @@ impl Link {
     pub async fn say_hello(&self, addr: String, greeting: Greeting) -> Option<Greeting> {
         let hello = envelope(&greeting.from.clone(), None, None, &Request::Hello(greeting));
         timeout(timeouts::GREETING, self.exchange(&addr, hello)).await.ok()?.ok()
+    }
+
+    /// A node's answer to a [`Request::RollCall`], or none if that is late.
+    pub async fn call_roll(&self, node: &Peer) -> Result<Option<bool>> {
+        let answer = timeout(timeouts::ROLL_CALL, self.send(node, &Request::RollCall)).await;
+        Ok(answer.ok().transpose()?)
     }
 
     pub async fn greet_all(&self, addresses: BTreeSet<String>) -> Vec<Greeting> {

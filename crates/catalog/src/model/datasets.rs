@@ -22,7 +22,8 @@ pub struct Publication {
     pub onto: Option<u64>,
     /// A new ttl for whatever has no draft.
     pub ttl: Option<Ttl>,
-    /// The nodes whose copies do not count, since the leader does not hear them. It fills this in.
+    /// The nodes whose copies do not count. The sender lists those that missed its roll call, and the
+    /// leader puts in their place those that it finds lost.
     pub silent: BTreeSet<NodeId>,
 }
 

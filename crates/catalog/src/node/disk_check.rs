@@ -73,6 +73,10 @@ impl LocalNode {
 
     /// Whether its disks work now, but for any whose losses the catalog has been told of.
     pub(super) async fn answer_roll_call(&self) -> bool {
+        // The catalog still counts what it had before its restart.
+        if !self.link.registered.initialized() {
+            return false;
+        }
         let engine = self.roll_calls.lock().clone();
         if let Some(engine) = engine {
             let (call, answer) = oneshot::channel();

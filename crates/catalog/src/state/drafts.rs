@@ -114,6 +114,14 @@ impl State {
         sets.map(filling).filter(|(_, nodes)| !nodes.is_empty()).collect()
     }
 
+    /// The nodes on which [the check of their copies](Self::check_draft_copies) may count.
+    pub fn holders_of_drafts(&self, drafts: &[String]) -> BTreeSet<NodeId> {
+        let versions = drafts.iter().filter_map(|name| Some(self.current(name)?.1.cells));
+        let shards = versions.flat_map(|cells| self.versions[&cells].shards.iter());
+        let sets = BTreeSet::from_iter(shards.map(|shard| shard.set));
+        sets.iter().flat_map(|id| self.sets[id].members()).collect()
+    }
+
     /// Refuses a [checked](Self::check_draft) draft that lacks a copy. Its own commit may be hours old.
     pub(super) fn check_draft_copies(&self, name: &str, silent: &BTreeSet<NodeId>) -> Result<()> {
         let Draft { output, early, .. } = self.names[name].draft.as_deref().expect("it is a draft");

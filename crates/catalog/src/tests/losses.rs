@@ -3,7 +3,7 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use halocline_core::{Digest, ErrorKind};
+use halocline_core::{DType, Digest, ErrorKind, Layout, Schema, dataset};
 use halocline_platform::sim::NetFaults;
 use tokio::time::sleep;
 
@@ -153,4 +153,57 @@ async fn a_publication_that_rests_on_a_silent_node_is_refused_for_good() {
     rig.net.heal();
     until("its return", async || catalog.hears(lost).then_some(())).await;
     assert_eq!(catalog.act("publish", &user("ann"), act).await, Err(refusal));
+}
+
+/// A dataset of one variable that is ready to be published, with its only shard on these nodes.
+async fn drafted(rig: &Rig, holders: &[usize]) -> Act {
+    let (catalog, batch) = (rig.node(holders[0]), Digest::default());
+    let (mut drafts, variables) = (Vec::new(), vec!["u".to_owned()]);
+    let mut record = creation("record", "sea");
+    let schema = Schema::new(vec![dataset::VARIABLES.into()], DType::UInt8, &[1], vec![1]).unwrap();
+    (record.layout, record.labels.region) = (Layout::choose(&schema, 64, 4), schema.region.clone());
+    record.program.output = schema;
+    for submission in [record, creation("u", "sea.u")] {
+        let job = catalog.submit(Submission { batch: Some(batch), ..submission }).await.unwrap();
+        let outcome = commit([rig.receipts(holders)]);
+        let verdict = catalog.finish(job.id, job.fence, outcome, Stats::default()).await;
+        drafts.push(committed(verdict.unwrap()).name);
+    }
+    let (name, silent) = ("sea".into(), <_>::default());
+    Act::Publish(Publication { name, batch, variables, drafts, onto: None, ttl: None, silent })
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_publication_counts_no_node_that_was_lost_a_moment_before() {
+    let losses: [fn(&mut Rig, usize); 4] = [
+        |rig, at| rig.crash(at),
+        |rig, at| rig.isolate(&[at]),
+        |rig, at| rig.machines[at].drive().erase(),
+        |rig, at| rig.erase(at),
+    ];
+    for (case, lose) in losses.into_iter().enumerate() {
+        let mut rig = Rig::founded(1, 8).await;
+        let ranks = rig.by_rank().await;
+        let act = drafted(&rig, &ranks[5..]).await;
+        lose(&mut rig, ranks[7]);
+        if case == 3 {
+            rig.start_all([ranks[7]]).await;
+        }
+        let refusal = rig.node(ranks[1]).act("publish", &user("ann"), act).await.unwrap_err();
+        assert!(refusal.message.contains("was lost"), "in case {case}: {refusal}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_publication_counts_a_node_that_only_some_others_cannot_reach() {
+    for cut in [&[][..], &[1], &[0], &[0, 1]] {
+        let rig = Rig::founded(1, 8).await;
+        let ranks = rig.by_rank().await;
+        let (act, addr) =
+            (drafted(&rig, &ranks[5..]).await, |at: usize| rig.machines[ranks[at]].addr());
+        rig.net.partition(&[addr(7)], &Vec::from_iter(cut.iter().map(|&at| addr(at))));
+        sleep(seconds(20)).await;
+        rig.healthy().await;
+        rig.node(ranks[1]).act("publish", &user("ann"), act).await.unwrap();
+    }
 }

@@ -135,6 +135,8 @@ reads! {
     /// The versions of the variables that the record with these cells lists.
     Dataset { name: String, number: Option<u64>, cells: StageId, variables: Vec<String> }
         -> crate::DatasetVersions, Linearizable;
+    /// The nodes that have cells of these drafts, and that the leader hears.
+    DraftHolders { drafts: Vec<String> } -> Vec<halocline_core::Peer>, Linearizable;
     /// The number of each name's current version.
     CurrentNumbers { names: Vec<String> } -> Vec<u64>, Linearizable;
 }

@@ -276,6 +276,7 @@ impl Reads {
         let job = state.job(id).unwrap();
         self.add(read::Open { name: name.clone(), number: Some(2) }, version.clone());
         self.add(read::CurrentNumbers { names: vec![name.clone()] }, vec![version.number]);
+        self.add(read::DraftHolders { drafts: vec![name.clone()] }, vec![peer(1)]);
         self.add(read::List { after: "mean".into() }, Listing::first_of(state.list("mean")));
         self.add(read::Versions { name, after: 2 }, Listing::default());
         self.add(read::Locate { cells, shards: None }, located.clone());
