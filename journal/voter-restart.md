@@ -18,7 +18,7 @@ barrier first, it refuses the older leader or the shorter log. No election is ne
 **Without a leader**, the voter asks all voters for their term and last entry, following the newest log's list of
 voters. It needs all five, or a majority after 10 s. It then greets every node that it remembers. If one has seen a
 commit beyond the newest log, it stops and says so, until a better voter returns. Otherwise it moves those that
-answered to a term 2^20 higher, and takes the newest log in their second answers as its floor. At most two of a
+answered to a term at least 2^20 higher, and takes the newest log in their second answers as its floor. At most two of a
 commit's three holders are silent or rolled back, so the floor covers every commit. The leap stops a silent leader or
 candidate from completing a quorum with a forgotten promise.
 

@@ -36,8 +36,8 @@ pub(crate) fn first_term_of(generation: u64) -> u64 {
     generation << TERM_BITS
 }
 
-/// How far the voters raise their term when they restart without a leader. With pre-votes, a
-/// candidate that is cut off cannot have used nearly as many terms.
+/// The least by which the voters raise their term when they restart without a leader. With pre-votes,
+/// a candidate that is cut off cannot have used nearly as many terms.
 pub(crate) const TERM_LEAP: u64 = 1 << 20;
 
 /// Where a log went on after such a restart. Only there can it have lost commits, as it does if
@@ -58,9 +58,14 @@ impl Leap {
             .then_some(Self { term, from })
     }
 
+    /// Whether a node that has seen this position has yet to see the entry after the leap.
+    pub fn is_after(self, seen: Option<Position>) -> bool {
+        seen.is_none_or(|it| it.leader_id.term < self.term)
+    }
+
     /// Whether it proves that its log lacks a position.
-    pub fn skips(self, position: Position) -> bool {
-        self.from < position && position.leader_id.term < self.term
+    pub fn skips(self, seen: Option<Position>) -> bool {
+        Some(self.from) < seen && self.is_after(seen)
     }
 }
 

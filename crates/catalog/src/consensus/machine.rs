@@ -32,14 +32,14 @@ pub(crate) struct Metadata {
     pub state: State,
     pub applied: Option<Position>,
     pub membership: StoredMembershipOf<Types>,
-    /// The latest since the snapshot that this was loaded from. Nodes remember any earlier one.
-    pub leap: Option<Leap>,
+    /// Those since the snapshot that this was loaded from. Nodes remember the earlier ones.
+    pub leaps: Vec<Leap>,
 }
 
 impl Metadata {
     pub(super) fn apply(&mut self, entry: Entry) -> Result<Applied> {
         let before = self.applied.replace(entry.log_id);
-        self.leap = before.and_then(|from| Leap::between(from, entry.log_id)).or(self.leap);
+        self.leaps.extend(before.and_then(|from| Leap::between(from, entry.log_id)));
         match entry.payload {
             EntryPayload::Blank => Ok(Applied::Done),
             EntryPayload::Normal(command) => self.state.apply(command),
@@ -54,7 +54,7 @@ impl Metadata {
 impl Saved {
     fn metadata(&self) -> Result<Metadata> {
         let Meta { last_log_id: applied, last_membership: membership } = self.meta.clone();
-        Ok(Metadata { state: decode(&self.state)?, applied, membership, leap: None })
+        Ok(Metadata { state: decode(&self.state)?, applied, membership, leaps: Vec::new() })
     }
 }
 

@@ -101,7 +101,9 @@ impl Voter {
         first.check(me, grace_is_over)?;
         first.check_against(&greetings, &link.config, grace_is_over)?;
 
-        let term = first.reports.values().map(|report| report.term).max().unwrap_or(0) + TERM_LEAP;
+        // An old disk may have been restarted from before, and must not go through the same terms again.
+        let leap = TERM_LEAP + link.platform.host.random() % TERM_LEAP;
+        let term = first.reports.values().map(|report| report.term).max().unwrap_or(0) + leap;
         let mut others = first.voters();
         others.retain(|voter| voter.id != me && first.reports.contains_key(&voter.id));
         // The followers of a live leader refuse the new term. This node takes it up last, so that

@@ -123,8 +123,11 @@ impl Service {
                 })
             }
         };
-        let Metadata { applied, leap, .. } = *self.voter.metadata();
-        self.link.note_commit(applied, leap);
+        let (applied, leaps) = {
+            let metadata = self.voter.metadata();
+            (metadata.applied, metadata.leaps.clone())
+        };
+        self.link.note_commit(applied, leaps);
         // A message has room for what goes around the answer too.
         let bytes = answer.as_ref().map_or(0, Bytes::len);
         ensure!(

@@ -131,7 +131,7 @@ impl Link {
 
     /// Delivers a greeting, which may be another node's, and does not take in the answer.
     pub async fn say_hello(&self, addr: String, greeting: Greeting) -> Option<Greeting> {
-        let hello = envelope(&greeting.from.clone(), None, None, &Request::Hello(greeting));
+        let hello = envelope(&greeting.from.clone(), &Request::Hello(greeting));
         timeout(timeouts::GREETING, self.exchange(&addr, hello)).await.ok()?.ok()
     }
 

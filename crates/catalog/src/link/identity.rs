@@ -45,14 +45,21 @@ fn keep_spare(disk: &dyn Disk) {
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Memory {
     pub seen: Option<Position>,
-    /// The latest that it knows of in the log that has `seen`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub leap: Option<Leap>,
+    /// Those of the log that has `seen`, in its generation.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub leaps: BTreeSet<Leap>,
     pub voters: Vec<String>,
     pub addresses: BTreeSet<String>,
     /// The generation when this was saved. Catalog format 1 has it only here.
     #[serde(default)]
     pub(super) generation: u64,
+}
+
+impl Memory {
+    /// The leaps that a node which has seen this position has yet to learn.
+    pub fn leaps_after(&self, seen: Option<Position>) -> Vec<Leap> {
+        self.leaps.iter().copied().filter(|leap| leap.is_after(seen)).collect()
+    }
 }
 
 /// Whether a node's folder is known to be sealed. `read` gives the file at a path within it.
@@ -112,7 +119,7 @@ fn drop_abandoned_branches(
     let standing = &mut identity.standing;
     if standing.hold == Some(Hold::Abandoned) && standing.provisional > 0 {
         ["log", "snapshot"].into_iter().try_for_each(|name| files::set_aside(disk, name))?;
-        (memory.seen, memory.leap, memory.voters) = (None, None, Vec::new());
+        (memory.seen, memory.leaps, memory.voters) = <_>::default();
         files::save(disk, MEMORY, format, memory)?;
         (standing.lineage, standing.provisional) = (standing.firm(), 0);
         files::save(disk, IDENTITY, format, identity)?;

@@ -39,6 +39,7 @@ use crate::{
     format,
     lineage::Standing,
     raft::{Leap, Position, generation_of},
+    timeouts,
     wire::{Envelope, Leader, Recipient, Refusal, Reply, Request, recovery::RecoveryRequest},
 };
 
@@ -78,8 +79,8 @@ pub(crate) struct Link {
     /// Whether this node holds nothing, and has lost the leader of a cluster that it has not seen
     /// formed. It then offers that cluster to nobody.
     pub is_orphan: AtomicBool,
-    /// The last leap for which this node has refused a message.
-    refused_leap: Mutex<Option<Leap>>,
+    /// When this node last refused a message from another log, and in which generation.
+    met_other_log: Mutex<Option<(Instant, u64)>>,
     /// The addresses at which nodes have these keys and another history, each with the reason.
     strangers: Mutex<BTreeMap<String, &'static str>>,
     /// The address that each node last spoke from.
@@ -115,7 +116,7 @@ impl Link {
             attempt: AtomicU64::new(0),
             may_found: false.into(),
             is_orphan: false.into(),
-            refused_leap: Mutex::default(),
+            met_other_log: Mutex::default(),
             platform,
             config,
             cluster: SetOnce::new_with(cluster),
@@ -200,9 +201,11 @@ impl Link {
 
     /// The error for a call that ran out of time.
     pub fn unavailable(&self, cause: &str) -> Error {
-        let refused = *self.refused_leap.lock();
-        if let Err(refusal) = self.check_unsealed().and_then(|()| self.check_leap(refused)) {
+        if let Err(refusal) = self.check_unsealed() {
             return refusal;
+        }
+        if self.meets_other_log() {
+            return parted_by_old_disks();
         }
         let stranger = self.strangers.lock().first_key_value().map(|(addr, why)| {
             error!(Unavailable, "the node at {addr} has another catalog than this one: {why}")
@@ -219,30 +222,42 @@ impl Link {
         }
     }
 
-    /// Refuses a message from a log that lacks a commit which this node has seen. To follow that
-    /// log would erase this node's own, and then the bricks of the commits.
-    pub fn check_leap(&self, leap: Option<Leap>) -> Result<()> {
-        let leap = leap.filter(|it| generation_of(it.term) == self.generation());
-        let seen = self.memory.lock().seen;
-        if !leap.zip(seen).is_some_and(|(leap, seen)| leap.skips(seen)) {
+    /// Refuses a message if either its sender's log or this node's lacks a commit that the other node
+    /// has seen. To follow that log would erase this node's own, and then the bricks of the commits.
+    /// Either side may have the higher term, and only that side's leaps show the gap.
+    pub fn check_same_log(&self, seen: Option<Position>, leaps: &[Leap]) -> Result<()> {
+        let generation = self.generation();
+        let skips = |leap: &Leap, seen| generation_of(leap.term) == generation && leap.skips(seen);
+        let are_parted = {
+            let own = self.memory.lock();
+            leaps.iter().any(|it| skips(it, own.seen)) || own.leaps.iter().any(|it| skips(it, seen))
+        };
+        if !are_parted {
             return Ok(());
         }
-        let refusal = error!(
-            Unavailable,
-            "most of the catalog's voters have restarted from old disks, and lack commits that \
-             this node has seen. To get those back, stop the nodes that answer `halocline status`, \
-             and run `halocline recover` on the others. To give them up, give this node a new folder"
-        );
-        if std::mem::replace(&mut *self.refused_leap.lock(), leap) != leap {
-            tracing::warn!("{refusal}");
+        if !self.meets_other_log() {
+            tracing::warn!("{}", parted_by_old_disks());
         }
-        Err(refusal)
+        *self.met_other_log.lock() = Some((Instant::now(), generation));
+        Err(parted_by_old_disks())
     }
 
-    pub fn note_commit(&self, position: Option<Position>, leap: Option<Leap>) {
-        self.hear_generation(position.map_or(0, |it| generation_of(it.leader_id.term)));
+    fn meets_other_log(&self) -> bool {
+        let met = *self.met_other_log.lock();
+        met.is_some_and(|(at, then)| {
+            at.elapsed() < 2 * timeouts::REQUEST && then == self.generation()
+        })
+    }
+
+    pub fn note_commit(&self, position: Option<Position>, leaps: Vec<Leap>) {
+        let generation =
+            |seen: Option<Position>| seen.map_or(0, |it| generation_of(it.leader_id.term));
+        self.hear_generation(generation(position));
         let memory = &mut *self.memory.lock();
-        (memory.seen, memory.leap) = (position.max(memory.seen), leap.max(memory.leap));
+        memory.seen = position.max(memory.seen);
+        let current = generation(memory.seen);
+        memory.leaps.extend(leaps);
+        memory.leaps.retain(|leap| generation_of(leap.term) == current);
     }
 
     /// Calls one node, which answers only if it is the one meant. There is no deadline.
@@ -298,8 +313,11 @@ impl Link {
         self.cluster.wait().await;
         let to = self.recipient(node, request);
         let to = to.ok_or_else(|| Refusal::retry("this node waits for a restore"))?;
-        let leap = self.memory.lock().leap.filter(|_| matches!(request, Request::Voter(_)));
-        Ok(envelope(from, Some(to), leap, request))
+        let (seen, leaps) = {
+            let (memory, is_to_voter) = (self.memory.lock(), matches!(request, Request::Voter(_)));
+            (memory.seen, if is_to_voter { memory.leaps_after(None) } else { Vec::new() })
+        };
+        Ok(encode(&Envelope { from: from.clone(), to: Some(to), seen, leaps, request }))
     }
 
     async fn exchange<T: DeserializeOwned>(
@@ -312,8 +330,8 @@ impl Link {
 
     async fn exchange_bytes(&self, addr: &str, request: Bytes) -> Result<Bytes, Refusal> {
         let reply = self.call(addr, request).await?;
-        self.check_leap(reply.leap).map_err(Refusal::retry)?;
-        self.note_commit(reply.seen, reply.leap);
+        self.check_same_log(reply.seen, &reply.leaps).map_err(Refusal::retry)?;
+        self.note_commit(reply.seen, reply.leaps);
         reply.body
     }
 
@@ -323,6 +341,16 @@ impl Link {
     }
 }
 
-fn envelope(from: &Peer, to: Option<Recipient>, leap: Option<Leap>, request: &Request) -> Bytes {
-    encode(&Envelope { from: from.clone(), to, leap, request })
+/// The envelope of a request that whichever node has the address may answer.
+fn envelope(from: &Peer, request: &Request) -> Bytes {
+    encode(&Envelope { from: from.clone(), to: None, seen: None, leaps: Vec::new(), request })
+}
+
+fn parted_by_old_disks() -> Error {
+    error!(
+        Unavailable,
+        "most of the catalog's voters have restarted from old disks, and lack commits that other \
+         nodes have seen. To get those back, stop the nodes that answer `halocline status`, and run \
+         `halocline recover` on the others. To give them up, give the others new folders"
+    )
 }

@@ -49,7 +49,7 @@ impl Link {
     ) -> Result<Bytes, Refusal> {
         let inner = self.envelope_for(from, leader.id, request).await?;
         let Some(via) = via else { return self.exchange_bytes(&leader.addr, inner).await };
-        self.exchange_bytes(via, envelope(&self.me, None, None, &Request::Proxy(inner))).await
+        self.exchange_bytes(via, envelope(&self.me, &Request::Proxy(inner))).await
     }
 
     /// Uses a proxy for as long as the direct link is broken and some proxy works.

@@ -33,7 +33,7 @@ use crate::{
     codec::{decode, encode},
     consensus::Seat,
     leader::Leadership,
-    link::{Link, Memory},
+    link::Link,
     relay::Relay,
     state::change,
     timeouts,
@@ -138,14 +138,14 @@ impl LocalNode {
 
     pub async fn handle(&self, request: &[u8]) -> Bytes {
         let reply = async { self.answer(decode(request)?).await };
-        reply
-            .await
-            .unwrap_or_else(|refusal| encode(&Reply { seen: None, leap: None, body: Err(refusal) }))
+        reply.await.unwrap_or_else(|refusal| {
+            encode(&Reply { seen: None, leaps: Vec::new(), body: Err(refusal) })
+        })
     }
 
     async fn answer(
         &self,
-        Envelope { from, to, leap, request }: Envelope<Request>,
+        Envelope { from, to, seen, leaps, request }: Envelope<Request>,
     ) -> Result<Bytes, Refusal> {
         let link = &self.link;
         self.callers.lock().note_call(&from);
@@ -168,15 +168,17 @@ impl LocalNode {
             Request::ProbeRelay => Ok(encode(&self.relay.reaches_leader().await)),
             Request::Greet { addr, greeting } => Ok(encode(&link.say_hello(addr, greeting).await)),
             Request::Voter(message) => {
-                link.check_leap(leap).map_err(Refusal::retry)?;
+                link.check_same_log(seen, &leaps).map_err(Refusal::retry)?;
                 self.seat.handle(from, message).await
             }
             Request::Leader(leader_request) => self.leadership.handle(from, leader_request).await,
             Request::Recovery(call) => self.answer_recovery(call).await.map_err(Refusal::Final),
         };
-        let Memory { seen, leap, .. } = *link.memory.lock();
-        let (seen, leap) = if is_for_me { (seen, leap) } else { (None, None) };
-        Ok(encode(&Reply { seen, leap, body }))
+        let (seen, leaps) = {
+            let memory = link.memory.lock();
+            if is_for_me { (memory.seen, memory.leaps_after(seen)) } else { (None, Vec::new()) }
+        };
+        Ok(encode(&Reply { seen, leaps, body }))
     }
 
     /// Joins the cluster, and takes part in it whenever it is not sealed.

@@ -2,7 +2,7 @@ use halocline_core::ErrorKind;
 use halocline_platform::sim::{NetFaults, Snapshot};
 use tokio::time::sleep;
 
-use super::rig::{Rig, seconds};
+use super::rig::{Rig, seconds, until};
 use crate::{DesiredState, Version};
 
 /// A cluster whose last commit is on just three voters, with images of all disks from before it.
@@ -203,20 +203,52 @@ async fn two_deleted_logs_are_fetched_again_and_three_need_a_recovery() {
 
 #[tokio::test(start_paused = true)]
 async fn no_node_follows_old_disks_that_lack_a_commit_which_it_has_seen() {
-    let mut rig = Rig::founded(7, 6).await;
+    refuse_old_disks(7, 0, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn further_restarts_of_old_disks_do_not_hide_what_they_lack() {
+    for restarts in 1..3 {
+        refuse_old_disks(7, 0, restarts).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_node_follows_disks_from_before_the_last_power_cut() {
+    for seed in 0..4 {
+        refuse_old_disks(seed, 1 + seed % 2, 0).await;
+    }
+}
+
+/// The cluster has some `power_cuts` right after the images are taken. The voters that are put back
+/// to those have some further `restarts` before the others return.
+async fn refuse_old_disks(seed: u64, power_cuts: u64, restarts: u64) {
+    let mut rig = Rig::founded(seed, 6).await;
     let ranks = rig.by_rank().await;
     let (old, sound) = ranks.split_at(3);
     sleep(seconds(5)).await;
     let images = Vec::from_iter(old.iter().map(|&at| rig.machines[at].drive().snapshot()));
+    for _ in 0..power_cuts {
+        rig.cut_power(0..6);
+        rig.start_all(0..6).await;
+        rig.healthy().await;
+    }
     let version = rig.create("sst", sound).await;
     sleep(seconds(5)).await;
     rig.cut_power(0..6);
     old.iter().zip(images).for_each(|(&at, image)| rig.machines[at].drive().roll_back(image));
     rig.start_all(old.to_vec()).await;
     rig.open(old[0], "sst").await.unwrap_err();
+    let is_ready = |&at: &usize| rig.node(at).directives().borrow().is_some();
+    until("all have registered", async || old.iter().all(is_ready).then_some(())).await;
     // Their log grows past the end of the true one.
     for _ in 0..20 {
         rig.create("other", old).await;
+    }
+    for _ in 0..restarts {
+        rig.cut_power(old.to_vec());
+        rig.start_all(old.to_vec()).await;
+        rig.open(old[0], "other").await.unwrap();
     }
     for _ in 0..2 {
         rig.cut_power(sound.to_vec());

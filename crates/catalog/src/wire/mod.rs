@@ -27,9 +27,12 @@ pub(crate) struct Envelope<R> {
     pub from: Peer,
     /// None for a greeting or a proxied envelope, which whichever node has the address may answer.
     pub to: Option<Recipient>,
-    /// In a message to a voter, the latest leap that the sender knows of.
+    /// See [`Greeting::seen`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub leap: Option<Leap>,
+    pub seen: Option<Position>,
+    /// In a message to a voter, all the leaps that the sender knows of.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub leaps: Vec<Leap>,
     pub request: R,
 }
 
@@ -135,9 +138,9 @@ pub(crate) struct Reply {
     /// See [`Greeting::seen`]. A caller that is told of a commit thus remembers its position, and
     /// can tell voters that restart from old disks that they have lost it.
     pub seen: Option<Position>,
-    /// The latest leap that its sender knows of.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub leap: Option<Leap>,
+    /// The leaps that its sender knows of, after what the caller had seen.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub leaps: Vec<Leap>,
     pub body: Result<Bytes, Refusal>,
 }
 

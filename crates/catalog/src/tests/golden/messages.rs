@@ -71,7 +71,8 @@ fn the_messages_of_this_protocol_have_not_changed() {
     assert_every_variant(&requests);
 
     let to = Some(Recipient { cluster: 7, node: NODE });
-    let envelope = Envelope { from: peer(1), to, leap: Some(leap()), request: () };
+    let envelope =
+        Envelope { from: peer(1), to, seen: Some(position()), leaps: vec![leap()], request: () };
     let mut samples = vec![Sample::new("envelope", &envelope)];
     samples.extend(requests.iter().map(|request| Sample::new(&variant(request), request)));
     samples.extend(reads.replies);
@@ -199,7 +200,7 @@ fn recovery_requests() -> Vec<RecoveryRequest> {
 
 fn other_replies(state: &State) -> Vec<Sample> {
     let (seen, job) = (Some(position()), state.job(JobId(1)).unwrap());
-    let reply = |body| Reply { seen, leap: Some(leap()), body };
+    let reply = |body| Reply { seen, leaps: vec![leap()], body };
     let refusals =
         [Refusal::retry("it has no leader"), Refusal::Final(error!(Gone, "it has gone"))];
     let to_heartbeat = HeartbeatReply {
