@@ -3,7 +3,7 @@
 //! A leader needs only two other voters, so it can stay leader while healthy nodes cannot reach it.
 //! Those nodes send their requests through one other node that can.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -96,6 +96,8 @@ impl Link {
         let Ok(Ok(answer)) = timeout(timeouts::grace(self.nodes()), answer).await else {
             return false;
         };
-        decode::<Greeting>(&answer).is_ok_and(|greeting| greeting.from.id == leader.id)
+        // A twin of the leader answers its own calls, and needs a proxy to be told what it is.
+        let is_own = |it: &Greeting| !it.registered && it.attempt == self.attempt.load(Relaxed);
+        decode::<Greeting>(&answer).is_ok_and(|it| it.from.id == leader.id && !is_own(&it))
     }
 }

@@ -1,12 +1,18 @@
 //! Clusters that are sealed, copied to other machines and resumed, and old machines that start again.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
+use bytes::Bytes;
+use futures::future::BoxFuture;
 use halocline_core::{
     Digest,
     ErrorKind::{Conflict, Full, Unauthenticated, Unavailable},
+    Result,
 };
-use halocline_platform::sim::{DiskFaults, NetFaults};
+use halocline_platform::{
+    Channel, Inflow, Network,
+    sim::{DiskFaults, NetFaults},
+};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -462,6 +468,53 @@ async fn a_twin_that_keeps_the_advertised_address_is_refused() {
         assert!(rig.receipts(&[4]) == registration, "machine {at} has displaced it");
     }
     rig.healthy().await;
+}
+
+/// A real node's calls to the address that it advertises never leave it.
+struct Loopback {
+    network: Arc<dyn Network>,
+    advertised: String,
+    own: String,
+}
+
+impl Network for Loopback {
+    fn call(
+        &self,
+        addr: &str,
+        channel: Channel,
+        request: Bytes,
+    ) -> BoxFuture<'static, Result<Bytes>> {
+        self.network.call(if addr == self.advertised { &self.own } else { addr }, channel, request)
+    }
+
+    fn inflows(&self) -> BTreeMap<String, Inflow> {
+        self.network.inflows()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_twin_of_the_leader_is_refused() {
+    let (mut rig, _) = Rig::with_spares(61, 1).await;
+    sleep(seconds(3)).await;
+    let leader = rig.by_rank().await[0];
+    let (registration, addr) = (rig.receipts(&[leader]), rig.machines[leader].addr().to_owned());
+    for is_copy in [false, true] {
+        rig.machines[5].drive().roll_back(rig.machines[leader].drive().snapshot());
+        if is_copy {
+            rig.leave(5, Notice::Copied);
+        }
+        let mut platform = rig.machines[5].boot();
+        let (advertised, own) = (addr.clone(), rig.machines[5].addr().into());
+        platform.network = Arc::new(Loopback { network: platform.network, advertised, own });
+        let config = crate::Config { advertise: addr.clone(), ..rig.config.clone() };
+        let node = crate::Catalog::start(platform, config).await.unwrap();
+        rig.machines[5].serve(Arc::new(node.clone()));
+        let refusal = timeout(seconds(60), node.refused()).await.unwrap();
+        assert!(refusal.message.contains("--advertise"), "{refusal}");
+        rig.machines[5].power_cut();
+        assert_eq!(rig.by_rank().await[0], leader);
+        assert!(rig.receipts(&[leader]) == registration);
+    }
 }
 
 #[tokio::test(start_paused = true)]
