@@ -10,7 +10,7 @@ use super::{Link, envelope};
 use crate::{
     config::VOTERS,
     timeouts,
-    wire::{Greeting, Request},
+    wire::{Greeting, Leader, Request},
 };
 
 const GREETINGS_AT_ONCE: usize = 256;
@@ -36,8 +36,7 @@ impl Link {
     }
 
     pub fn greeting(&self) -> Greeting {
-        let (standing, leader) =
-            (self.standing(), self.leader().filter(|_| !self.is_orphan.load(Relaxed)));
+        let (standing, leader) = (self.standing(), self.leader());
         let memory = self.memory.lock();
         let mut contacts = memory.voters.clone();
         if contacts.len() < VOTERS {
@@ -58,6 +57,7 @@ impl Link {
             founder: self.founder.initialized(),
             may_found: self.may_found.load(Relaxed),
             registered: self.registered.initialized(),
+            has_formed: self.has_formed.load(Relaxed),
             seated: *self.seated.borrow(),
             leader,
             contacts,
@@ -71,7 +71,9 @@ impl Link {
     /// Takes in the cluster, the leader and the addresses that a greeting tells of.
     pub fn hear(&self, greeting: &Greeting) {
         // A history without a leader may be one that a restore is about to undo.
-        let is_offer = greeting.standing.hold.is_none() && greeting.leader.is_some();
+        let may_invite = |leader: &Leader| greeting.has_formed || leader.peer == greeting.from;
+        let is_offer =
+            greeting.standing.hold.is_none() && greeting.leader.as_ref().is_some_and(may_invite);
         match (self.cluster.get(), greeting.cluster) {
             (Some(&mine), Some(theirs)) if mine == theirs => {
                 self.hear_standing(greeting);

@@ -76,9 +76,8 @@ pub(crate) struct Link {
     pub attempt: AtomicU64,
     /// See [`Greeting::may_found`](crate::wire::Greeting::may_found).
     pub may_found: AtomicBool,
-    /// Whether this node holds nothing, and has lost the leader of a cluster that it has not seen
-    /// formed. It then offers that cluster to nobody.
-    pub is_orphan: AtomicBool,
+    /// See [`Greeting::has_formed`](crate::wire::Greeting::has_formed).
+    pub has_formed: AtomicBool,
     /// When this node last refused a message from another log, and in which generation.
     met_other_log: Mutex<Option<(Instant, u64)>>,
     /// The addresses at which nodes have these keys and another history, each with the reason.
@@ -115,7 +114,7 @@ impl Link {
             me: Peer { id: node, addr: config.advertise.clone() },
             attempt: AtomicU64::new(0),
             may_found: false.into(),
-            is_orphan: false.into(),
+            has_formed: false.into(),
             met_other_log: Mutex::default(),
             platform,
             config,

@@ -60,7 +60,6 @@ impl LocalNode {
             let is_orphan = link.cluster.initialized()
                 && self.holds_nothing().await
                 && link.barrier(2 * timeouts::RESTART_GRACE).await.is_err();
-            link.is_orphan.store(is_orphan, Relaxed);
             let may_found = link.founder.initialized() && self.check_permit().await.is_ok();
             link.may_found.store(may_found, Relaxed);
             if is_orphan
@@ -75,7 +74,7 @@ impl LocalNode {
                 ));
             }
         }
-        [&link.may_found, &link.is_orphan].into_iter().for_each(|it| it.store(false, Relaxed));
+        link.may_found.store(false, Relaxed);
         pending().await
     }
 

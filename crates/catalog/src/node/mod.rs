@@ -276,6 +276,7 @@ impl LocalNode {
                 return sleep(timeouts::FASTEST_HEARTBEAT).await;
             }
             if established {
+                self.link.has_formed.store(true, Relaxed);
                 self.directives.send_if_modified(|known| {
                     std::mem::replace(known, directives.clone()) != directives
                 });

@@ -232,6 +232,32 @@ async fn a_cluster_is_founded_again_if_its_founder_loses_its_disk_at_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_prompt_new_permit_is_not_spent_on_the_cluster_that_never_formed() {
+    for delay in [0, 2, 15, 29] {
+        let (mut rig, leave) = (Rig::new(1, 5), Arc::new(Leave(true.into())));
+        let spent = Arc::new(Leave(false.into()));
+        rig.config.permit = Some(spent.clone());
+        // The others have waited for different times, and so do not give up together.
+        for at in 1..5 {
+            rig.start_all([at]).await;
+            sleep(seconds(2)).await;
+        }
+        rig.config.permit = Some(leave.clone());
+        rig.start_all([0]).await;
+        while (1..5).all(|at| rig.log_bytes(at).is_none()) {
+            sleep(seconds(1) / 1000).await;
+        }
+        rig.erase(0);
+        sleep(seconds(delay)).await;
+        leave.0.store(true, Relaxed);
+        rig.start_all([0]).await;
+        rig.config.permit = Some(spent);
+        supervise(&mut rig).await;
+        assert!(rig.node(0).status().await.is_ok_and(|it| it.ready), "after {delay} s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_permit_makes_no_node_leave_a_catalog_or_its_shards() {
     let (mut rig, leave) = (Rig::new(12, 6), Arc::new(Leave(true.into())));
     rig.config.permit = Some(leave.clone());

@@ -89,6 +89,9 @@ pub(crate) struct Greeting {
     pub may_found: bool,
     /// Whether it has registered since it started.
     pub registered: bool,
+    /// Whether it has heard since then that its cluster has formed. One that has not may never form, so
+    /// only its leader invites empty nodes.
+    pub has_formed: bool,
     /// Whether it has a copy of the Raft log.
     pub seated: bool,
     pub leader: Option<Leader>,
