@@ -89,6 +89,7 @@ pub async fn status(State(api): State<Api>, Query(asking): Query<Asking>) -> Rep
         leader: node.leader,
         phase: present::phase(node.phase),
         waits_for_jobs: node.waits_for_jobs.iter().map(|job| job.0).collect(),
+        waits_for_nodes: node.waits_for_nodes.iter().map(|it| node_url(&it.addr)).collect(),
         reserved_seconds: node.reserved_for.map(|left| left.as_secs()),
         suspicion: node.suspicion.map(|it| Suspicion {
             job: it.job.map(|job| job.0),

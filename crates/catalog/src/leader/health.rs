@@ -73,6 +73,11 @@ impl Service {
                 leader: id == self.link.me.id,
                 phase,
                 waits_for_jobs: waits_for_jobs.into_iter().collect(),
+                waits_for_nodes: state
+                    .silent_partners(id, &margins.down)
+                    .into_iter()
+                    .map(|it| state.peer(it))
+                    .collect(),
                 reserved_for: state.reserved_until_ms(id).map(|until_ms| {
                     Duration::from_millis(until_ms.saturating_sub(self.clock_ms()))
                 }),

@@ -175,6 +175,8 @@ pub struct NodeStatus {
     pub phase: Phase,
     /// If it is draining, the running jobs that must end before it is drained.
     pub waits_for_jobs: Vec<JobId>,
+    /// If it is draining, the silent nodes that must return or be replaced first.
+    pub waits_for_nodes: Vec<Peer>,
     /// How much longer it is reserved for a stop, if it is.
     pub reserved_for: Option<Duration>,
     /// Whether it has been caught miscalculating.

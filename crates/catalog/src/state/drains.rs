@@ -165,6 +165,16 @@ impl State {
         self.running.keys().filter(holds).copied().collect()
     }
 
+    /// The silent nodes that share data with a draining node, which keeps its copies until they are
+    /// back or replaced.
+    pub fn silent_partners(&self, id: NodeId, silent: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+        if !self.draining.contains(&id) {
+            return BTreeSet::new();
+        }
+        let places = self.nodes[&id].sets.iter().flat_map(|set| self.places(&self.sets[set]));
+        places.flat_map(|it| it.members()).filter(|it| *it != id && silent.contains(it)).collect()
+    }
+
     fn writes_to(&self, job: &JobId, id: NodeId) -> bool {
         let placement = self.jobs[job].submission.input.placement();
         placement.is_some_and(|placement| placement.nodes().iter().any(|peer| peer.id == id))

@@ -83,3 +83,27 @@ async fn voters_spread_over_hosts_unasked_and_the_catalog_then_outlasts_one() {
     rig.cut_power(0..5);
     until("the catalog answers", async || rig.node(8).status().await.ok()).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_names_the_stopped_node_that_it_waits_for() {
+    let mut rig = Rig::founded(1, 8).await;
+    let ranks = rig.by_rank().await;
+    rig.create("sst", &ranks[5..]).await;
+    let [drained, stopped] = [6, 7].map(|rank| rig.node(ranks[rank]).me().clone());
+    let catalog = rig.node(ranks[0]).clone();
+    catalog.reserve(&[stopped.id.to_string()], seconds(3600), async || Ok(())).await.unwrap();
+    rig.crash(ranks[7]);
+    catalog.set_desired_state(&drained.addr, crate::DesiredState::Drain).await.unwrap();
+    let waits =
+        async || {
+            let nodes = catalog.status().await.unwrap().nodes.into_iter();
+            Vec::from_iter(nodes.flat_map(|it| {
+                it.waits_for_nodes.into_iter().map(move |other| (it.peer.id, other))
+            }))
+        };
+    sleep(seconds(5)).await;
+    assert_eq!(waits().await, [(drained.id, stopped)]);
+    rig.start_all([ranks[7]]).await;
+    rig.healthy().await;
+    assert_eq!(waits().await, []);
+}

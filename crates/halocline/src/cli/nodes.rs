@@ -181,12 +181,14 @@ async fn wait_until_drained(client: &Client, id: &str, out: Output) -> Result<St
         // It has been retired, and repair is making the copies that it had.
         None => Ok((status.repair_bytes > 0).then_some(status.repair_bytes)),
     };
-    let mut has_said = false;
+    let mut said = Vec::new();
     let left = |status: &Status| {
-        let held = status.nodes.iter().find(|node| node.id == id).and_then(held_up);
-        if let Some(text) = held.filter(|_| !has_said) {
-            has_said = true;
-            out.say(text);
+        let own = status.nodes.iter().filter(|node| node.id == id);
+        for (kind, text) in own.flat_map(|node| [held_up(node), awaits_nodes(node)]).enumerate() {
+            if let Some(text) = text.filter(|_| !said.contains(&kind)) {
+                said.push(kind);
+                out.say(text);
+            }
         }
         left(status)
     };
@@ -199,6 +201,16 @@ pub fn held_up(Node { url, waits_for_jobs: jobs, .. }: &Node) -> Option<String> 
     (!jobs.is_empty()).then(|| {
         let jobs = join(jobs, ", ");
         format!("The drain of {url} waits for {noun} {jobs}, which `halocline cancel` would end.")
+    })
+}
+
+/// Names the silent nodes that keep a node from being drained.
+pub fn awaits_nodes(Node { url, waits_for_nodes: nodes, .. }: &Node) -> Option<String> {
+    (!nodes.is_empty()).then(|| {
+        let nodes = nodes.join(" and ");
+        format!(
+            "The drain of {url} waits for {nodes} to return or be replaced, since they share data."
+        )
     })
 }
 

@@ -6,7 +6,7 @@ use anyhow::Result;
 use halocline_core::{Error, ErrorKind, error};
 use tokio::time::{sleep, timeout};
 
-use super::nodes::{POLL, held_up, reserved, suspected, watch};
+use super::nodes::{POLL, awaits_nodes, held_up, reserved, suspected, watch};
 use crate::{
     client::Client,
     model::{DeadNode, Node, Phase, Racks, Status},
@@ -154,7 +154,7 @@ fn summary(status: &Status) -> String {
     let notes = status
         .nodes
         .iter()
-        .flat_map(|node| [suspected(node), held_up(node), reserved(node)])
+        .flat_map(|node| [suspected(node), held_up(node), awaits_nodes(node), reserved(node)])
         .flatten();
     let notes: String = notes.chain(troubles(status)).map(|it| format!("\n{it}")).collect();
     format!(

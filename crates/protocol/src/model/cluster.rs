@@ -104,6 +104,9 @@ pub struct Node {
     pub phase: Phase,
     /// If it is draining, the running jobs that must end before it is drained.
     pub waits_for_jobs: Vec<u64>,
+    /// If it is draining, the URLs of the silent nodes that must return or be replaced first.
+    #[serde(default)]
+    pub waits_for_nodes: Vec<String>,
     /// How much longer it is reserved for a planned stop, if it is.
     pub reserved_seconds: Option<u64>,
     /// Whether it has been caught miscalculating, and no operator has cleared it since.
