@@ -200,28 +200,62 @@ pub fn note_work(
     job: &Submission,
     reports: &BTreeMap<(RunId, NodeId), Report>,
 ) -> bool {
-    let (mut found, mut bricks) = (BTreeMap::<u32, Voters>::new(), BTreeMap::new());
-    for ((RunId { stage, .. }, node), report) in reports {
-        let index = stage.index as usize;
+    let mut bricks = BTreeMap::new();
+    let found = workers(reports, |stage, shard| {
+        let index = stage as usize;
         let deal = || job.layout_of(index).deal(&job.program.stages[index].output);
-        for (&shard, (_, state)) in &report.tasks {
-            let has_some = match state {
-                TaskState::Sealed(_) => true,
-                TaskState::Failed { unfinished, .. } if !unfinished.is_empty() => {
-                    let all = bricks.entry(index).or_insert_with(deal).get(&shard);
-                    all.is_some_and(|all| unfinished.len() < all.len())
-                }
-                _ => false,
-            };
-            if has_some {
-                let nodes = found.entry(stage.index).or_default().entry(shard).or_default();
-                nodes.extend((!nodes.contains(node)).then_some(node));
-            }
-        }
-    }
+        bricks.entry(index).or_insert_with(deal).get(&shard).map_or(0, |all| all.len())
+    });
     let has_work = !found.is_empty();
     for (stage, shards) in found {
         precedent.nodes.entry(stage).or_default().extend(shards);
     }
     has_work
+}
+
+/// Those nodes, by stage. The one that got furthest with a shard is first, and so becomes its holder.
+fn workers(
+    reports: &BTreeMap<(RunId, NodeId), Report>,
+    mut bricks_in: impl FnMut(u32, u32) -> usize,
+) -> BTreeMap<u32, Voters> {
+    let mut tasks = Vec::new();
+    for ((RunId { stage, .. }, node), report) in reports {
+        for (&shard, (_, state)) in &report.tasks {
+            let left = match state {
+                TaskState::Sealed(_) => Some(0),
+                TaskState::Failed { unfinished, .. } if !unfinished.is_empty() => {
+                    Some(unfinished.len()).filter(|&left| left < bricks_in(stage.index, shard))
+                }
+                _ => None,
+            };
+            tasks.extend(left.map(|left| (left, stage.index, shard, node)));
+        }
+    }
+    tasks.sort_unstable();
+    let mut found = BTreeMap::<u32, Voters>::new();
+    for (_, stage, shard, node) in tasks {
+        let nodes = found.entry(stage).or_default().entry(shard).or_default();
+        nodes.extend((!nodes.contains(node)).then_some(node));
+    }
+    found
+}
+
+#[cfg(test)]
+mod tests {
+    use halocline_core::{BrickId, JobId, StageId, error};
+
+    use super::*;
+
+    #[test]
+    fn the_node_that_got_furthest_with_a_shard_comes_first() {
+        let run = RunId { stage: StageId { job: JobId(1), index: 0 }, attempt: 0, variant: 0 };
+        let report = |(node, left)| {
+            let unfinished = vec![BrickId(0); left];
+            let state = TaskState::Failed { error: error!(Unavailable, "lost"), unfinished };
+            let tasks = [(7, (Default::default(), state))].into();
+            ((run, NodeId(node)), Report { tasks, ..Report::default() })
+        };
+        let reports = [(1, 3), (2, 1), (3, 4), (4, 2)].map(report).into();
+        assert_eq!(workers(&reports, |_, _| 4)[&0][&7], [2, 4, 1].map(NodeId));
+    }
 }
