@@ -29,7 +29,7 @@ DESCRIBERS = ("bounds", "climatology", "grid_mapping")
 def put_dataset(client: Client, name: str, dataset: xr.Dataset, options: Json) -> Dataset:
     """`options` are those of `Client.put`."""
     from ._dated_cells import encoded  # noqa: PLC0415 - xarray is slow to import.
-    from ._labels import encode_coord, plain, source_of  # noqa: PLC0415
+    from ._labels import encode_scalar, plain, source_of  # noqa: PLC0415
 
     dim, dataset = options["append_dim"], dataset.copy()
     for variable in dataset.variables.values():
@@ -63,7 +63,10 @@ def put_dataset(client: Client, name: str, dataset: xr.Dataset, options: Json) -
     if dim:
         fixed = (dataset[it] for it in dataset if it not in names)
         _warn_unread([it.name for it in fixed if not _is_stored(client, name, it)])
-    scalars = [encode_coord(str(k), it.variable) for k, it in dataset.items() if not it.ndim]
+    masks = bool(options["valid_range"])
+    scalars = [
+        encode_scalar(str(k), it.variable, masks) for k, it in dataset.items() if not it.ndim
+    ]
     labels = {"attrs": plain(dataset.attrs), "coords": scalars}
 
     def write(own: str, batch: str) -> Array:

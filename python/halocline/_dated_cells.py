@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -14,7 +15,9 @@ from xarray.coders import CFDatetimeCoder, CFTimedeltaCoder
 from xarray.coding.common import lazy_elemwise_func
 
 from ._dates import NANOSECONDS, as_numbers
+from ._native import library
 from ._session import Json
+from ._storage import PACKING
 from ._types import Variable
 from .errors import Invalid
 
@@ -37,7 +40,7 @@ class Clock:
 
 def read_clock(plan: Plan, attrs: Json) -> Clock | None:
     """Asks the cluster of any plan what some units mean, if they give dates."""
-    if " since " not in str(attrs.get("units")).lower():
+    if not _are_dates(attrs):
         return None
     ticks = {f"halocline:{it}": ((), it, _clock(attrs)) for it in (0, 1)}
     coords = plan.drop_vars(list(plan._coord_dims)).assign_coords(ticks)._outline.coords
@@ -52,9 +55,13 @@ def read_clock(plan: Plan, attrs: Json) -> Clock | None:
 
 def decoded(plan: Plan, name: str, cells: Variable) -> Variable:
     """Dates, and what xarray has marked as durations. Units that give neither stay numbers."""
+    # Under Dask, xarray writes units only along with a type.
+    typed = {"dtype": "float64" if cells.dtype.kind == "f" else "int64"} if cells.chunks else {}
     if str(cells.attrs.get("dtype")).startswith("timedelta64"):
         with suppress(ValueError, OverflowError):
-            return CFTimedeltaCoder().decode(cells, name)
+            lengths = CFTimedeltaCoder().decode(cells, name)
+            lengths.encoding |= typed
+            return lengths
     if clock := read_clock(plan, cells.attrs):
         with suppress(ValueError, OverflowError):
             ends = [...] if cells._in_memory else [(0,) * cells.ndim, (-1,) * cells.ndim]
@@ -63,7 +70,7 @@ def decoded(plan: Plan, name: str, cells: Variable) -> Variable:
             decode = partial(_dates, clock, None if cells.chunks is None else dtype)
             data = lazy_elemwise_func(cells._data, decode, dtype)
             attrs = {name: it for name, it in cells.attrs.items() if name not in CLOCK}
-            return xr.Variable(cells.dims, data, attrs, cells.encoding | clock.attrs)
+            return xr.Variable(cells.dims, data, attrs, cells.encoding | clock.attrs | typed)
     return cells
 
 
@@ -90,19 +97,39 @@ def _missing(dtype: np.dtype[Any]) -> float | None:
 def encoded(array: xr.DataArray, owner: xr.DataArray | None, stored: Plan | None) -> xr.DataArray:
     """Times as numbers, like those that are `stored`. New bounds take their `owner`'s units."""
     name, cells = str(array.name), array.variable
-    if owner is not None and cells.dtype.kind not in "mMO":
-        # xarray decodes a coordinate, and leaves its `climatology` as numbers.
-        cells = cells.copy(deep=False)
-        cells.attrs = _clock(owner.encoding | owner.attrs) | cells.attrs
-        if owner.dtype.kind in "mMO":
-            cells = CFTimedeltaCoder("ns", True).decode(CFDatetimeCoder().decode(cells))
+    due = {} if stored is None else _clock(stored.attrs)
+    if owner is not None:
+        given = _clock(owner.encoding | owner.attrs)
+        if stored is not None and _are_dates(given) and not _are_dates(due):
+            # An earlier release may have stored them as plain days.
+            labels = stored.to_xarray(decode_times=False).coords
+            due = _inherited(due, labels[owner.name].attrs if owner.name in labels else {})
+        if cells.dtype.kind == "m" and _are_dates(given):
+            cells = as_numbers(cells.compute(), name)
+        if cells.dtype.kind not in "mMO":
+            # xarray decodes a coordinate, and leaves its `climatology` as numbers.
+            cells = cells.copy(deep=False)
+            attrs = {
+                k: it for k, it in cells.attrs.items() if k != "dtype" or not _are_dates(given)
+            }
+            cells.attrs = attrs | _inherited(attrs, given)
+            if owner.dtype.kind in "mMO":
+                cells = CFTimedeltaCoder("ns", True).decode(CFDatetimeCoder().decode(cells))
+            elif (
+                stored is not None
+                and _clock(cells.attrs) != due
+                and attrs.keys().isdisjoint(PACKING)
+            ):
+                cells = decoded(stored, name, cells.compute())
     if cells.dtype.kind not in "mMO":
-        return array.assign_attrs(cells.attrs)
+        numeric = xr.DataArray(cells, array.coords, name=array.name)
+        numeric.encoding = cells.encoding
+        return numeric
 
     clock, cells = None, cells.compute()
     if stored is not None:
-        clock = read_clock(stored, stored.attrs) or Clock(_clock(stored.attrs))
-    elif owner is not None and owner.dtype.kind in "mMO":
+        clock = read_clock(stored, due) or Clock(due)
+    elif owner is not None and owner.dtype.kind in ("m" if cells.dtype.kind == "m" else "MO"):
         clock = Clock(_clock(as_numbers(owner.variable, name).attrs))
     dtype = stored.dtype if stored is not None else _type(cells, is_bounds=owner is not None)
     cells.encoding |= clock.attrs if clock else {}
@@ -113,7 +140,7 @@ def encoded(array: xr.DataArray, owner: xr.DataArray | None, stored: Plan | None
             numbers = numbers.copy(data=whole)
         if stored is not None and clock and numbers.attrs["units"] == clock.attrs.get("units"):
             numbers.attrs.pop("calendar", None)
-            numbers.attrs |= _clock(stored.attrs)
+            numbers.attrs |= due
     return xr.DataArray(numbers, array.coords, name=array.name)
 
 
@@ -139,3 +166,14 @@ def _type(times: Variable, is_bounds: bool) -> np.dtype[Any]:
 
 def _clock(attrs: Json) -> Json:
     return {name: attrs[name] for name in CLOCK if name in attrs}
+
+
+def _are_dates(attrs: Json) -> bool:
+    return " since " in str(attrs.get("units")).lower()
+
+
+def _inherited(bounds: Json, owner: Json) -> Json:
+    """The units and calendar of bounds, as an import finds them."""
+    both = [{k: str(it) for k, it in _clock(attrs).items()} for attrs in (bounds, owner)]
+    clock: Json = json.loads(library().inherit_units(json.dumps(both).encode()))
+    return clock

@@ -61,6 +61,14 @@ def source_of(array: xr.DataArray, valid_range: bool | None = None, remedy: str 
     )
 
 
+def encode_scalar(name: str, variable: Variable, valid_range: bool) -> Json:
+    """A dataset's scalar variable, decoded as a coordinate is."""
+    marks = Marks(variable, valid_range, CHOOSE)
+    scalar = encode_coord(name, marks.coordinate(name, variable))
+    marks.announce()
+    return _without_packing(scalar)
+
+
 def _without_packing(labels: Json) -> Json:
     """Any fill or packing that is left describes a file, and not the decoded values."""
     return labels | {"attrs": {k: it for k, it in labels["attrs"].items() if k not in PACKING}}

@@ -45,6 +45,8 @@ class Dataset(Strict, Mapping[str, Plan]):
         self._session = next(iter(variables.values()))._session
         #: The global attributes, and the scalar variables as coordinates.
         self._labels: Json = {"attrs": plain(attrs or {}), "coords": []}
+        if isinstance(variables, Dataset):
+            self._labels["coords"] = variables._labels["coords"]
 
     @classmethod
     def _stored(cls, session: Session, arrays: list[tuple[str, Json]], labels: Json) -> Dataset:
@@ -153,6 +155,8 @@ class Dataset(Strict, Mapping[str, Plan]):
         for plan in self._variables.values():
             if key in plan._coord_dims:
                 return plan[key]
+        if any(it["name"] == key for it in self._labels["coords"]):
+            raise NotFound(f"{key!r} is a scalar, and has no plan; read it from to_xarray()")
         raise NotFound(f"no variable {key!r}; the dataset has {', '.join(self)}")
 
     def __getattr__(self, name: str) -> Any:
@@ -179,7 +183,8 @@ class Dataset(Strict, Mapping[str, Plan]):
 
     def _with(self, variables: Mapping[str, Plan]) -> Dataset:
         other = Dataset(variables)
-        other._labels = self._labels
+        scalars = [it for it in self._labels["coords"] if it["name"] not in variables]
+        other._labels = self._labels | {"coords": scalars}
         return other
 
     def _check_dims(self, named: Iterable[str]) -> None:

@@ -3,12 +3,14 @@
 from collections.abc import Iterator
 from pathlib import Path
 
+import netCDF4
 import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
 
 import halocline
+from halocline import Dataset
 from importing import Importer, importer
 from support import fresh, run
 
@@ -118,3 +120,62 @@ def test_variables_with_the_same_dates_in_other_units_are_exported(site: Importe
     both = halocline.Dataset({"sst": sst, "daily": sst.resample(time="D").mean()})
     both.to_netcdf(out := site.path(".nc"))
     assert xr.load_dataset(out).daily.values.tolist() == [1, 2]
+
+
+def with_own_units(site: Importer, first: float, year: int, units: str | None) -> Path:
+    path = means(site, first, units=f"days since {year}-01-01")
+    with netCDF4.Dataset(path, "a") as file:
+        file["edges"].setncatts({} if units is None else {"units": units})
+    return path
+
+
+def write(site: Importer, how: str, name: str, path: Path, dim: str | None = None) -> Dataset:
+    if how == "import":
+        return site.client.import_dataset(name, path.as_uri(), append_dim=dim)
+    given = xr.load_dataset(path, decode_times=how != "raw", decode_timedelta=how == "durations")
+    return site.client.put(name, given, append_dim=dim)
+
+
+WRITERS = ["import", "raw", "decoded", "durations"]
+
+
+@pytest.mark.parametrize("how", WRITERS)
+@pytest.mark.parametrize("units", [None, "days", ""])
+def test_bounds_count_from_the_origin_of_their_times(
+    site: Importer, how: str, units: str | None
+) -> None:
+    name = fresh()
+    assert_around(write(site, how, name, with_own_units(site, 1, 2000, units)))
+    for first, year in (3, 2000), (1, 2001):
+        assert_around(write(site, how, name, with_own_units(site, first, year, units), "time"))
+
+
+def test_a_series_joins_no_plain_days_from_two_origins(site: Importer) -> None:
+    files = [with_own_units(site, 1, year, "days").as_uri() for year in (2000, 2001)]
+    with pytest.warns(UserWarning, match="edges cannot be"):
+        site.client.import_dataset(fresh(), files)
+
+
+@pytest.mark.parametrize("how", WRITERS)
+def test_bounds_that_were_stored_as_plain_days_take_the_next_night(
+    site: Importer, how: str
+) -> None:
+    first = with_own_units(site, 1, 2000, "days")
+    write(site, "import", name := fresh(), first)
+    site.client.put(
+        f"{name}.edges", xr.load_dataset(first, decode_times=False).edges, overwrite=True
+    )
+    assert site.client[f"{name}.edges"].attrs["units"] == "days"
+    if how == "import":
+        with pytest.raises(halocline.Invalid, match="units"):
+            write(site, how, name, with_own_units(site, 1, 2001, "days"), "time")
+    for step, year in (3, 2000), (1, 2001):
+        assert_around(write(site, how, name, with_own_units(site, step, year, "days"), "time"))
+
+
+def test_xarray_writes_a_dataset_that_dask_holds(site: Importer) -> None:
+    local = xr.load_dataset(means(site, 1, units="days since 2000-01-01"))
+    local["length"] = "time", np.array([1, 2], "m8[D]").astype("m8[ns]")
+    lazy = site.client.put(fresh(), local).to_xarray(chunks={})
+    lazy.to_netcdf(path := site.path(".nc"))
+    xr.testing.assert_equal(xr.load_dataset(path), local)

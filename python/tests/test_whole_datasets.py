@@ -243,6 +243,68 @@ def test_a_variable_that_was_put_remembers_its_grid_mapping(
     assert cells(client, name)["u"] == [3, 3, 3, 9]
 
 
+def in_zone(meridian: float) -> xr.Dataset:
+    attrs = {"grid_mapping_name": "mercator", "longitude_of_central_meridian": meridian}
+    cells = rows(meridian).u.assign_attrs(grid_mapping="crs")
+    return xr.Dataset({"u": cells, "crs": ((), 0, attrs), "rho": 1025.0}, attrs={"title": "sea"})
+
+
+@pytest.mark.parametrize("keeps_attrs", [True, False])
+def test_a_computed_variable_has_the_grid_mapping_of_its_dataset(
+    site: Cluster, client: Client, tmp_path: Path, keeps_attrs: bool
+) -> None:
+    raw = client.put(fresh(), in_zone(3))
+    raw.assign(u=raw.u.clip(0) if keeps_attrs else raw.u.drop_attrs()).store(
+        name := f"{fresh()}.v2"
+    )
+    zone = {it: tmp_path / f"{it}.nc" for it in (3, 9)}
+    for meridian, path in zone.items():
+        in_zone(meridian).to_netcdf(path)
+    done = site.run("import", zone[9], f"{name}.u", "--append-dim=obs", check=False)
+    assert "grid mapping has longitude" in done.stderr
+    with pytest.raises(Invalid, match="grid mapping has longitude"):
+        client.put(name, in_zone(9).set_coords("crs"), append_dim="obs")
+    site.run("import", zone[3], f"{name}.u", "--append-dim=obs")
+    site.run("import", zone[9], f"{name}.u", "--append-dim=obs", "--assume-same")
+    assert cells(client, name)["u"] == [3, 3, 9]
+
+
+def test_new_global_attributes_keep_the_scalars(client: Client) -> None:
+    old = client.put(name := fresh(), in_zone(3))
+    new = halocline.Dataset(old, {"title": "better"}).store(name, overwrite=True)
+    due = in_zone(3).assign_attrs(title="better")
+    xr.testing.assert_identical(new.compute().drop_vars("u"), due.drop_vars("u"))
+
+
+def test_a_mapping_that_was_put_as_a_coordinate_takes_files(
+    site: Cluster, client: Client, tmp_path: Path
+) -> None:
+    def day(number: int, meridian: float) -> xr.Dataset:
+        dated = in_zone(meridian).assign_coords(obs=("obs", [number], {"bounds": "edges"}))
+        return dated.assign(edges=(("obs", "side"), [[number, number + 1]]))
+
+    client.put(name := fresh(), day(0, 3).set_coords("crs"))
+    append = ["import", path := tmp_path / "a.nc", name, "--dataset", "--append-dim=obs"]
+    day(1, 3).to_netcdf(path)
+    site.run(*append)
+    day(2, 9).to_netcdf(path)
+    assert "grid mapping has longitude" in site.run(*append, check=False).stderr
+    day(2, 9).drop_vars("crs").to_netcdf(path)
+    assert "lacks the coordinate" in site.run(*append, check=False).stderr
+
+
+def test_assign_replaces_a_scalar(client: Client) -> None:
+    old = client.put(name := fresh(), in_zone(3))
+    old.assign(rho=old.u + 1).store(name, overwrite=True)
+    assert client.dataset(name).compute().rho.values.tolist() == [4]
+
+
+def test_put_decodes_raw_scalars(client: Client) -> None:
+    marks = {"_FillValue": np.int16(-9), "scale_factor": 0.5}
+    raw = in_zone(3).assign(rho=((), np.int16(8), marks), gap=((), np.int16(-9), marks))
+    xr.testing.assert_identical(client.put(fresh(), raw).compute(), xr.decode_cf(raw))
+
+
 def test_the_ttl_of_an_append_is_the_whole_datasets(client: Client) -> None:
     client.put(name := fresh(), rows(0).assign(mask=("x", [1])), ttl="1d")
     client.put(name, rows(1), append_dim="obs", ttl="never")

@@ -21,9 +21,9 @@ mod write;
 
 pub use cf::{
     DateParts, Frequency, Mappings, Meaning, NOT_A_TIME, Recount, Scale, Sense, Ticks, as_written,
-    chain, counts_time, dates, duration, hides_missing_cells, is_time, label, measurable,
-    nanoseconds_to, positions, same_but_for_nanoseconds, shield_cells, shield_unread_cells,
-    time_step,
+    chain, counts_time, date_bounds, dates, duration, hides_missing_cells, inherit_units, is_time,
+    label, measurable, nanoseconds_to, positions, same_but_for_nanoseconds, shield_cells,
+    shield_unread_cells, time_step,
 };
 pub use grid::default_chunks;
 pub use integrity::ExportedGrid;

@@ -22,7 +22,7 @@ use runtime::{exception, run};
 #[pymodule]
 mod _rust {
     #[pymodule_export]
-    use super::{Client, check_scale, record_of_mappings, until_unmoved};
+    use super::{Client, check_scale, inherit_units, record_of_mappings, until_unmoved};
 }
 
 /// One process's connections to one cluster. Many threads may use it at a time.
@@ -229,6 +229,14 @@ fn until_unmoved(py: Python<'_>, write: Py<PyAny>) -> PyResult<String> {
 fn check_scale(both: &[u8]) -> PyResult<()> {
     let [own, due] = parse::<[Attrs; 2]>(both).map_err(exception)?.map(|it| Meaning::of(None, &it));
     own.check_scale(&due).map_err(exception)
+}
+
+/// The attributes of bounds, given their own and those of their coordinate.
+#[pyfunction]
+fn inherit_units(both: &[u8]) -> PyResult<String> {
+    let [mut bounds, owner] = parse::<[Attrs; 2]>(both).map_err(exception)?;
+    halocline_formats::inherit_units(&mut bounds, &owner);
+    Ok(serde_json::to_string(&bounds).expect("plain data always serialises"))
 }
 
 /// The hidden attributes by which an array remembers grid mappings, given those variables' own.

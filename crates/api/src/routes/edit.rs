@@ -4,11 +4,13 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use halocline_catalog::Version;
 use halocline_core::{
-    Attrs, Digest, ErrorKind, Key, Keys, Labels, Region, Result, Schema, Step, ensure, error,
-    limits,
+    Attrs, Coord, Digest, ErrorKind, Key, Keys, Labels, Region, Result, Schema, Step, check_name,
+    dataset, ensure, error, limits,
 };
 use halocline_engine::{Edit, Work};
-use halocline_formats::{Appended, ExportedGrid, Labelled, LaterMeanings, Meaning};
+use halocline_formats::{
+    Appended, ExportedGrid, Labelled, LaterMeanings, Mappings, Meaning, date_bounds,
+};
 use serde::{Deserialize, Serialize};
 
 use super::witness::{Pin, Task, resting_on};
@@ -116,11 +118,14 @@ pub async fn aim(
         "overwrite replaces a whole array; leave it out of an append or a region write"
     );
     let (base, _) = base(api, name).await?;
+    let is_mapped = LaterMeanings::is_mapped(&sent_labels);
+    let mappings = if is_mapped { mappings_of_dataset(api, name).await? } else { Vec::new() };
     let indices = match region {
         Some(Where::Indices(given)) => given,
         _ => BTreeMap::new(),
     };
-    let addition = Addition { sent, sent_labels, append_dim, indices, variable, assume_same, key };
+    let addition =
+        Addition { sent, sent_labels, append_dim, indices, variable, assume_same, key, mappings };
     let task = Task::Edit { base: Pin::of(&base), addition: Box::new(addition.clone()) };
     let Fitted { schema, labels, written } =
         resting_on(api, &[Pin::of(&base)], task.confirm(api, addition.fit(api, base.clone())))
@@ -128,6 +133,35 @@ pub async fn aim(
     let ranges = (&written.minus(&schema.region.start())).into();
     let origin = Origin::Edit { version: base.number, ranges };
     Ok((origin, Work::Edit(Box::new(Edit { op, base, written, schema, labels }))))
+}
+
+/// The grid mappings of the dataset that lists an array, if one does.
+async fn mappings_of_dataset(api: &Api, array: &str) -> Result<Vec<Coord>> {
+    for (dot, _) in array.rmatch_indices('.').filter(|it| check_name(&array[..it.0]).is_ok()) {
+        let record = match api.catalog().open(&array[..dot], None).await {
+            Ok(record) if dataset::is_record(&record.schema.dims) => record,
+            Err(cause) if !matches!(cause.kind, ErrorKind::NotFound | ErrorKind::Gone) => {
+                return Err(cause);
+            }
+            _ => continue,
+        };
+        let labels =
+            resting_on(api, &[Pin::of(&record)], api.catalog().labels(&record.labels)).await?;
+        if dataset::variables(&labels).into_iter().flatten().any(|it| *it == array[dot + 1..]) {
+            let is_mapping = |it: &&Coord| !Mappings::of([&it.attrs]).is_empty();
+            return Ok(labels.coords.iter().filter(is_mapping).cloned().collect());
+        }
+    }
+    Ok(Vec::new())
+}
+
+/// Those of its dataset's `mappings` that an array names, or else the only one.
+fn mapped_by(mappings: &[Coord], attrs: &Attrs) -> Meaning {
+    let named = attrs.get("grid_mapping").and_then(|it| it.as_str());
+    let is_own = |it: &&Coord| {
+        named.map_or(mappings.len() == 1, |all| all.split([' ', ':']).any(|name| name == it.name))
+    };
+    Meaning::default().mapped_by(mappings.iter().filter(is_own).map(|it| &it.attrs))
 }
 
 /// A new array's labels, with a record of the key that its user gives.
@@ -155,6 +189,8 @@ pub struct Addition {
     variable: Option<String>,
     assume_same: bool,
     key: Option<Key>,
+    /// The grid mappings of the array's dataset, in case it has no record of its own.
+    mappings: Vec<Coord>,
 }
 
 /// The array after an [`Addition`]. The fields are as in [`Edit`].
@@ -168,14 +204,28 @@ pub struct Fitted {
 impl Addition {
     /// Finds where the cells go in `base`, and gives the hash of that too.
     pub async fn fit(self, api: &Api, base: Version) -> Result<(Fitted, Digest)> {
-        let Self { sent, sent_labels, append_dim, indices, variable, assume_same, key } = self;
+        let Self {
+            sent,
+            mut sent_labels,
+            append_dim,
+            indices,
+            variable,
+            assume_same,
+            key,
+            mappings,
+        } = self;
         let stored = api.catalog().labels(&base.labels).await?;
         blocking(move || {
-            let own = present::labels(&base, &stored)?;
+            let mut own = present::labels(&base, &stored)?;
             let records = &records(&base, &stored)?;
             let recorded = records.get(Labels::SOURCE_VARIABLE).and_then(|it| it.as_str());
-            let (later, sent_later) =
+            let (mut later, sent_later) =
                 (LaterMeanings::read(records), LaterMeanings::read(&sent_labels.attrs));
+            later.note_variable(mapped_by(&mappings, &own.attrs), &Meaning::of_labels(None, &own));
+            if let Some(name) = recorded {
+                date_bounds(name, &mut own);
+                date_bounds(name, &mut sent_labels);
+            }
             // Cells that bear the array's own name are taken to be its variable, unless their title
             // says otherwise.
             let sent_name = variable.as_deref();

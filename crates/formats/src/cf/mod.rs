@@ -38,7 +38,8 @@ pub use meaning::{ASSUME_SAME, Meaning};
 pub use periods::Frequency;
 pub use portable::{portable, shield_missing_times, unshield};
 pub use portable_cells::{
-    Recount, hides_missing_cells, respell_cells, shield_cells, shield_unread_cells,
+    Recount, date_bounds, has_bounds, hides_missing_cells, inherit_units, respell_cells,
+    shield_cells, shield_unread_cells,
 };
 pub use scale::{Scale, Sense, nanoseconds_to};
 pub use spans::{Rounding, Span, first_repeat, is_written_alike, same_but_for_nanoseconds, spans};

@@ -1,6 +1,6 @@
 //! Cells that are dates, written so that other programs find the dates in them that Halocline does.
 
-use halocline_core::{Attrs, CoordValues, DType, Labels, Result, ensure};
+use halocline_core::{Attrs, Coord, CoordValues, DType, Labels, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -11,7 +11,7 @@ use super::{
 use crate::numbers::{cast, cells};
 
 /// The origin of some cells' units, as a coordinate.
-fn origin(attrs: &Attrs) -> halocline_core::Coord {
+fn origin(attrs: &Attrs) -> Coord {
     Scale::of(attrs).with_values(CoordValues::Numbers(DType::Int8, vec![0].into()))
 }
 
@@ -52,6 +52,38 @@ pub fn shield_unread_cells(attrs: &mut Attrs, dtype: DType) {
     }
 }
 
+/// Gives bounds the units and calendar of their `owner`, as CF does, where they lack their own.
+/// Bounds of dates count from its origin even if they say only `days`, as some models write.
+pub fn inherit_units(bounds: &mut Attrs, owner: &Attrs) {
+    if let Some(due) = text(owner, "units").filter(|_| is_time(owner) && !is_time(bounds)) {
+        let (unit, origin) = due.trim().split_once(char::is_whitespace).unwrap_or_default();
+        let step = |unit: &str| Some(TimeUnits::elapsed(unit.trim())?.step);
+        let own = text(bounds, "units").filter(|it| step(it).is_some() && step(it) != step(unit));
+        let units = own.map_or(due.into(), |own| format!("{} {origin}", own.trim()));
+        // It marks durations for xarray.
+        bounds.shift_remove("dtype");
+        bounds.insert("units".into(), units.into());
+    }
+    for (name, value) in owner.iter().filter(|it| ["units", "calendar"].contains(&&**it.0)) {
+        bounds.entry(name).or_insert_with(|| value.clone());
+    }
+}
+
+/// Whether the variable `name` holds a coordinate's bounds.
+pub fn has_bounds(coord: &Coord, name: &str) -> bool {
+    ["bounds", "climatology"].iter().any(|it| text(&coord.attrs, it) == Some(name))
+}
+
+/// Does [`inherit_units`] if the variable `name` holds the bounds of dates among its own labels, and
+/// gives those dates. An earlier release may have stored such bounds as plain `days`.
+pub fn date_bounds<'a>(name: &str, labels: &'a mut Labels) -> Option<&'a Coord> {
+    let owner = labels.coords.iter().find(|it| has_bounds(it, name) && is_time(&it.attrs))?;
+    if !is_time(&labels.attrs) {
+        inherit_units(&mut labels.attrs, &owner.attrs);
+    }
+    Some(owner)
+}
+
 /// The conversion of bounds to the units that their coordinate is given, as CF requires.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Recount {
@@ -62,11 +94,7 @@ pub struct Recount {
 impl Recount {
     /// That of an export of the variable `name`, if it holds bounds in other units. Its labels get the new ones.
     pub fn new(name: &str, dtype: DType, labels: &mut Labels) -> Option<Self> {
-        let owns = |attrs: &Attrs| {
-            ["bounds", "climatology"].iter().any(|it| text(attrs, it) == Some(name))
-        };
-        let owner = labels.coords.iter().find(|it| owns(&it.attrs) && is_time(&it.attrs))?;
-        let due = portable(owner.clone()).attrs;
+        let due = portable(date_bounds(name, labels)?.clone()).attrs;
         let recount = Self { from: (Scale::of(&labels.attrs), dtype), to: Scale::of(&due) };
         recount.from.0.step().and(recount.to.step())?;
         recount.from.0.check_same_times(&recount.to).err()?;

@@ -336,9 +336,11 @@ fn fingerprint(
     let variable = dataset.variables.iter().find(|it| it.path == path);
     let fits = |it: &&Variable| !is_whole || grid::bytes(&it.shape, 8) <= COMPARED_BYTES;
     let Some(variable) = variable.filter(fits) else { return Ok(None) };
-    let owner = roles::bounded(dataset, variable).unwrap_or(variable);
-    let units = ["units", "calendar"]
-        .map(|name| cf::text(&variable.attrs, name).or_else(|| cf::text(&owner.attrs, name)));
+    let mut attrs = variable.attrs.clone();
+    if let Some(owner) = roles::bounded(dataset, variable) {
+        cf::inherit_units(&mut attrs, &owner.attrs);
+    }
+    let units = ["units", "calendar"].map(|name| cf::text(&attrs, name));
     let mut parts = Vec::new();
     if is_whole {
         let labels = roles::coordinates(dataset, variable)?;

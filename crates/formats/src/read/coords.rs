@@ -46,10 +46,8 @@ pub fn labels(
     let (kept, left_out): (Vec<_>, Vec<_>) = coords.iter().copied().partition(fits);
     let mut attrs = cf::decoded_attrs(&variable.attrs);
     // CF gives bounds the units of their coordinate, which may differ from file to file.
-    for (name, value) in roles::bounded(dataset, variable).into_iter().flat_map(|it| &it.attrs) {
-        if ["units", "calendar"].contains(&name.as_str()) {
-            attrs.entry(name).or_insert_with(|| value.clone());
-        }
+    if let Some(owner) = roles::bounded(dataset, variable) {
+        cf::inherit_units(&mut attrs, &owner.attrs);
     }
     left_out.iter().for_each(|coord| room::note_left_out(&mut attrs, coord.name()));
     let (mut coords, mut masked): (Vec<_>, Vec<_>) =

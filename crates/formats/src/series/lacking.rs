@@ -2,8 +2,8 @@
 
 use halocline_core::{Attrs, Coord, CoordValues, DType, Error, Labels, Result, error};
 
-use super::{Labelled, agree, room};
-use crate::cf::{self, ASSUME_SAME, Meaning};
+use super::{Labelled, LaterMeanings, agree, room};
+use crate::cf::{self, ASSUME_SAME, Mappings, Meaning};
 
 impl Labelled<'_> {
     /// Whether these are cells and nothing else, as NumPy's are. Those go by position.
@@ -30,6 +30,10 @@ impl Labelled<'_> {
             lacked.push("units".to_owned());
         }
         let had_no_room = |name: &str| room::left_out(&new.labels.attrs).any(|it| it == name);
+        // A file keeps its grid mapping apart, and it has been compared. Bounds name none.
+        let is_bounds = |name| new.labels.coords.iter().any(|it| cf::has_bounds(it, name));
+        let needs_no_mapping =
+            LaterMeanings::is_mapped(new.labels) || new.variable.is_some_and(is_bounds);
         for due @ Coord { name, dims, .. } in &self.labels.coords {
             let is_joined = dims.iter().any(|it| Some(it.as_str()) == dim);
             let is_placed = !dims.is_empty() && dims.iter().all(|it| indexed.contains(&it));
@@ -39,6 +43,9 @@ impl Labelled<'_> {
             match new.counterpart(due, self).filter(stands_in) {
                 // The append itself knows which of the joined ones it can do without.
                 None if is_joined || is_placed || had_no_room(name) => {}
+                None if needs_no_mapping
+                    && dims.is_empty()
+                    && !Mappings::of([&due.attrs]).is_empty() => {}
                 None => lacked.push(coordinate(name)),
                 Some(own) => {
                     let is_compared =

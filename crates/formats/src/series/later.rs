@@ -51,6 +51,12 @@ impl LaterMeanings {
         }
     }
 
+    /// Whether some labels have a grid mapping, as a coordinate or in their record.
+    pub fn is_mapped(labels: &Labels) -> bool {
+        let meaning = Self::read(&labels.attrs).of_variable(Meaning::of_labels(None, labels));
+        meaning.only_mappings() != Meaning::default()
+    }
+
     /// All that is known of a variable, given what its own labels say.
     pub(super) fn of_variable(&self, mut own: Meaning) -> Meaning {
         own.complete(&self.variable);
