@@ -7,6 +7,10 @@ But a version that a backup brings back under a new number has one too, and so h
 
 **Fix.** A name notes the version that a user made by restoring it alone, and only that counts. Comparing the versions' dates was set aside, since two clusters' clocks may differ.
 
-**Tests.** `test_an_undo_after_a_restore_does_not_mix_two_writes`. The tester's script passes in both its forms.
+The same tester met it with datasets from 0.4.0, and suspected a second case, which we then saw. Redoing an undone append succeeded and changed nothing, since a record with the same cells
+did not count as a later write. It counts if nothing is known of what it replaced.
+
+**Tests.** `test_an_undo_after_a_restore_does_not_mix_two_writes` and `test_redoing_an_append_after_a_restore_does_not_pass_for_done`. The tester's scripts pass.
+The second test first tried a plain undo, which was refused already.
 
 **Cost.** A name's record in the catalog gains the field `chosen`.

@@ -214,6 +214,20 @@ def test_an_undo_after_a_restore_does_not_mix_two_writes(tmp_path: Path, is_purg
         assert found.attrs["run"] == found.temp.max() == (1 if is_purged else 2)
 
 
+def test_redoing_an_append_after_a_restore_does_not_pass_for_done(tmp_path: Path) -> None:
+    url, data = f"file://{tmp_path}/vault", sea(5).to_dataset(name="temp")
+    with site_at(tmp_path, "old", nodes=1) as old, site_at(tmp_path, "new", nodes=1) as new:
+        old.client.put("sea", data.isel(time=slice(4)))
+        old.client.put("sea", data.isel(time=[4]), append_dim="time")
+        old.cluster.run("restore", "sea")
+        old.cluster.run("backup", url)
+        new.cluster.run("restore-backup", url)
+        assert "restore the right one first" in refusal(new, "restore", "sea")
+        new.cluster.run("restore", "sea.temp")
+        new.cluster.run("restore", "sea")
+        assert_same(new.client.dataset("sea")["temp"].read(), data.temp.values)
+
+
 def test_a_ttl_that_was_asked_for_outlasts_a_restore_and_an_append(old: Site) -> None:
     with site_at(old.folder, "appended") as new:
         new.cluster.run("restore-backup", f"file://{old.folder}/vault", "--only", "heat")

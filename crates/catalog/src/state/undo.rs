@@ -124,10 +124,12 @@ impl State {
         Some(heir.map_or(published, |it| it.number))
     }
 
-    /// The variables that later writes of the whole dataset have listed.
+    /// The variables that later writes of the whole dataset have listed. An append keeps its record's
+    /// cells, and counts only if nothing is known of what it replaced.
     fn overwritten(&self, name: &str, number: u64) -> BTreeSet<String> {
         let mut seen = BTreeSet::from([self.names[name].readable[&number].cells]);
-        let writes = self.versions(name, number).filter(|it| seen.insert(it.cells));
+        let is_unknown = self.members(name, number).replaced.is_none();
+        let writes = self.versions(name, number).filter(|it| seen.insert(it.cells) || is_unknown);
         writes.flat_map(|it| self.variables_of(name, it.number)).collect()
     }
 
