@@ -63,6 +63,49 @@ def test_each_group_of_a_large_quantile_has_a_line_of_its_own(client: halocline.
     np.testing.assert_allclose(got.values, expected.transpose(*got.dims), rtol=1e-6)
 
 
+@pytest.mark.parametrize(
+    ("shape", "window"),
+    [((3653, 30, 40), 1), ((3653, 10, 12), 11), ((1461, 150, 200), 1)],
+    ids=["narrow", "window", "wide"],
+)
+def test_a_quantile_by_many_groups_reads_its_source_only_a_few_times(
+    client: halocline.Client, shape: tuple[int, int, int], window: int
+) -> None:
+    cells = np.random.default_rng(0).integers(0, 2**16, shape).astype("f8")
+    times = pd.date_range("2000-01-01", periods=shape[0])
+    stored = client.put(fresh(), xr.DataArray(cells, {"time": times}, ["time", "lat", "lon"]))
+    plan = stored.groupby("time.dayofyear").quantile(0.47, ..., window=window)
+    jobs = [it.submit(fresh()) for it in (plan, stored.mean("time"))]
+    got, _ = [job.result(timeout=600).read() for job in jobs]
+    assert jobs[0].stats["bytes_read"] <= 8 * jobs[1].stats["bytes_read"]
+    for day in range(366):
+        places = np.flatnonzero(times.day_of_year == day + 1)[:, None] + np.arange(window)
+        places -= window // 2
+        pool = cells[places[(places >= 0) & (places < shape[0])]]
+        assert got[day] == pytest.approx(np.quantile(pool, 0.47), rel=1e-12)
+
+
+@pytest.mark.parametrize("dims", ["yx", "zyx"])
+def test_pools_that_need_little_of_large_tiles_take_a_copy(
+    client: halocline.Client, dims: str
+) -> None:
+    cells = np.random.default_rng(0).random((2200, 2, 60, 70))
+    local = xr.DataArray(cells, {"time": pd.date_range("2000", periods=2200)}, ["time", *"zyx"])
+    both: list[Any] = [client.put(fresh(), local), local]
+    both = [sum(it.roll(x=by) for by in range(6)).isel(time=slice(9, None)) for it in both]
+    got, expected = [it.groupby("time.dayofyear").median(["time", *dims]) for it in both]
+    assert len(got.explain().stages) == 3
+    np.testing.assert_allclose(got.values, expected.transpose(*got.dims), rtol=1e-12)
+
+
+def test_a_large_quantile_by_groups_takes_eight_dimensions(client: halocline.Client) -> None:
+    cells = np.random.default_rng(0).random((400, 2, 2, 2, 2, 2, 20, 20), "f4")
+    local = xr.DataArray(cells, {"time": pd.date_range("2000", periods=400)}, ["time", *"abcdeyx"])
+    both: list[Any] = [client.put(fresh(), local), local]
+    got, expected = [it.groupby("time.month").median(...).values for it in both]
+    np.testing.assert_allclose(got, expected, rtol=1e-6)
+
+
 def test_a_running_integral_takes_the_longest_axis(client: halocline.Client) -> None:
     ones = client.put(fresh(), np.ones(500_000), dims=["time"], chunks=[1000])
     assert ones.cumulative_integrate("time").compute()[-1] == 499_999

@@ -44,7 +44,7 @@ pub enum Index {
     /// `places[x - start]`.
     Lookup { axis: usize, start: u64, places: Arc<[u64]> },
     /// `starts[y] + x`, where `y` is the place on the axis `outer`, or what `places` has there. A
-    /// brick has one cell along `outer`.
+    /// tile has one cell along `outer`.
     Runs { outer: usize, axis: usize, starts: Arc<[u64]>, places: Option<Arc<[u64]>> },
 }
 
@@ -52,6 +52,11 @@ impl Index {
     /// Whether it has a list of places.
     pub fn is_list(&self) -> bool {
         matches!(self, Self::Lookup { .. } | Self::Runs { places: Some(_), .. })
+    }
+
+    /// The axis along which its runs follow each other, if it has any.
+    pub fn outer(&self) -> Option<usize> {
+        if let Self::Runs { outer, .. } = *self { Some(outer) } else { None }
     }
 
     /// An index of one axis, which gives the same places to the first run of some cells.

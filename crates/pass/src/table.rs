@@ -94,7 +94,10 @@ impl Table {
             let lanes = positions.cells() / positions.len(time_axis);
             let all: u64 = parts.values().map(|part| part.tiling.region.cells()).sum();
             let is_shared = lane * lanes > SHARING_LANES * all * self.dtype.size() as u64;
-            let wanted = is_shared.then_some(lane).into_iter().chain([bytes(&tile)]);
+            // Runs are in one brick because they take the same tiles.
+            let outer = self.gather.indices.iter().find_map(Index::outer);
+            let runs = outer.filter(|&it| positions.len(it) > 1).map(|_| bytes(&tiling.region));
+            let wanted = is_shared.then_some(lane).into_iter().chain([bytes(&tile)]).chain(runs);
             cache.most_bytes = wanted.filter(|&it| it <= RECUT_BYTES).fold(CACHE_BYTES, u64::max);
         }
         self

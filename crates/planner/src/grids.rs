@@ -171,8 +171,8 @@ impl Graph {
         let (cuts, whole) = (&self.layout(grid).cuts, self.operators[id].wanted.shape());
         let tile = cuts.iter().zip(whole).map(|(cut, len)| cut.tile.min(len)).collect();
         let (cells, size) = (&operator.wanted, operator.dtype.size() as u64);
-        let indices = indices.iter().map(|index| index.in_first_run(cells)).collect();
-        Some(Take { indices, tile, cells, windows: &[], size })
+        let first = indices.iter().map(|index| index.in_first_run(cells)).collect();
+        Some(Take { indices: first, of_all_runs: indices, tile, cells, windows: &[], size })
     }
 }
 
@@ -214,7 +214,9 @@ pub fn coarser(layout: &Layout, blocks: &Blocks, results: &Region) -> Vec<Cut> {
 
 /// What a gather takes of a stored table, in whole tiles.
 struct Take<'a> {
+    /// The gather's indices for its first run, and as it has them.
     indices: Vec<Index>,
+    of_all_runs: &'a [Index],
     /// The lengths of the table's tiles.
     tile: Vec<u64>,
     cells: &'a Region,
@@ -231,6 +233,9 @@ impl Take<'_> {
 
     /// The same for each brick along `axis`, or just once if all take as much.
     fn sides(&self, axis: usize, cut: Cut) -> Vec<u64> {
+        if cut.brick > 1 && self.of_all_runs.iter().any(|index| index.outer() == Some(axis)) {
+            return vec![self.tiles_of_runs(axis, cut.brick).div_ceil(self.tiles_of_runs(axis, 1))];
+        }
         let (mut lists, mut cells) = (Vec::new(), 1);
         for (index, &tile) in self.indices.iter().zip(&self.tile) {
             match index {
@@ -249,10 +254,21 @@ impl Take<'_> {
         let mut by_brick = BTreeMap::<u64, BTreeSet<[u64; limits::DIMS]>>::new();
         for nth in 0..places.len() {
             let x = self.cells.0[axis].start + nth as u64;
-            let tile = std::array::from_fn(|i| lists.get(i).map_or(0, |it| it.0[nth] / it.1));
+            let tile = tile_of(&lists, nth);
             by_brick.entry(cut.bricks(&(x..x + 1)).start).or_default().insert(tile);
         }
         by_brick.values().map(|tiles| cells * tiles.len() as u64).collect()
+    }
+
+    /// How many tiles the first `count` runs along `outer` pass through.
+    fn tiles_of_runs(&self, outer: usize, count: u64) -> u64 {
+        let (runs, mut tiles) = (self.cells.0[outer].clone(), BTreeSet::new());
+        for run in runs.take(count as usize).map(|y| self.cells.with(outer, y..y + 1)) {
+            let lists = self.of_all_runs.iter().zip(&self.tile).filter(|it| it.0.outer().is_some());
+            let lists = Vec::from_iter(lists.map(|(index, &tile)| (index.places(&run), tile)));
+            tiles.extend((0..lists[0].0.len()).map(|nth| tile_of(&lists, nth)));
+        }
+        tiles.len() as u64
     }
 
     fn bytes(&self, sides: &[u64]) -> u64 {
@@ -260,6 +276,11 @@ impl Take<'_> {
             self.indices.iter().zip(&self.tile).filter(|it| matches!(it.0, Index::Fixed(_)));
         fixed.map(|it| it.1).chain(sides).copied().fold(self.size, u64::saturating_mul)
     }
+}
+
+/// The tile that has one of some points, given their places and the tiles' length on each axis.
+fn tile_of(lists: &[(Vec<u64>, u64)], nth: usize) -> [u64; limits::DIMS] {
+    std::array::from_fn(|i| lists.get(i).map_or(0, |it| it.0[nth] / it.1))
 }
 
 /// The gathers of one pass.
@@ -314,7 +335,7 @@ impl Takes<'_> {
 /// An array's tiles, and the axes along which its lines are needed whole.
 pub struct Columns<'a> {
     pub cuts: Vec<Cut>,
-    pub cells: &'a Region,
+    pub cells: Region,
     pub along: &'a [usize],
 }
 
@@ -354,6 +375,31 @@ impl Columns<'_> {
             cuts[axis] = cut;
         }
         Some(cuts)
+    }
+
+    /// The most cells of the lines' first axis that a brick is meant to take.
+    pub fn most_reach(&self, across: &[usize], size: u64) -> u64 {
+        let taken = |&axis: &usize| {
+            let (tile, cells) = (self.cuts[axis].tile, &self.cells.0[axis]);
+            cells.end.next_multiple_of(tile) - cells.start / tile * tile
+        };
+        let sides = self.along[1..].iter().map(taken);
+        let sides = sides.chain(across.iter().map(|&axis| self.cuts[axis].tile));
+        USUAL_TAKE / sides.fold(size, u64::saturating_mul)
+    }
+
+    /// The length along that axis of the shortest tile that is worth fetching.
+    pub fn least_tile(&self, across: &[usize]) -> u64 {
+        let rest = self.tiles(&self.along[1..]).cells(|cut| cut.chunk);
+        (TILE_CELLS / 16).div_ceil(rest * self.tiles(across).cells(|cut| cut.tile))
+    }
+
+    /// Gives tiles this length along that axis, and makes up for it on the lines' others.
+    pub fn shorten(&mut self, across: &[usize], tile: u64) {
+        let mut rest = self.tiles(&self.along[1..]);
+        rest.grow(TILE_CELLS / tile / self.tiles(across).cells(|cut| cut.tile));
+        let tiles = [tile].into_iter().chain(rest.0.iter().map(|(cut, _)| cut.brick));
+        self.along.iter().zip(tiles).for_each(|(&axis, tile)| self.cuts[axis].tile = tile);
     }
 
     /// The cuts across the lines, for a stage that gives each line this many results.

@@ -50,10 +50,14 @@ impl Lowering<'_> {
         let OverLines { kind, mut inputs, along, results, runs } = over;
         let (schema, mut grid) = (&value.schema, value.stored("be reduced")?);
         let mut line = Vec::from_iter(along.iter().map(|&axis| schema.region.len(axis)));
-        let (mut reached, origin) = (schema.region.clone(), schema.region.0[along[0]].start);
+        let first = &schema.region.0[along[0]];
+        let reaching = |cells: u64| {
+            schema.region.with(along[0], first.start..first.end.min(first.start + cells))
+        };
+        let mut reached = schema.region.clone();
         if let Some(runs) = &runs {
-            let reach = runs.reach(self.graph.layout(grid).cuts[along[0]].tile);
-            (reached.0[along[0]].end, line[0]) = (origin + reach.min(line[0]), runs.width());
+            reached = reaching(runs.reach(first, self.graph.layout(grid).cuts[along[0]].tile));
+            line[0] = runs.width();
         }
         let made = Vec::from_iter(results.iter().map(|axis| axis.cells.end));
         check_line(Region::of_shape(&line).cells())?;
@@ -72,14 +76,28 @@ impl Lowering<'_> {
             _ => !frame.graph.is_elementwise(id),
         };
         let below = inputs.iter().flat_map(|&input| frame.graph.elementwise_below(input));
-        let sizes = below.filter(is_fetched).chain([inputs[0]]).map(|id| frame.dtype(id).size());
-        let size = sizes.fold(1, usize::max) as u64;
+        let size_of = |id| frame.dtype(id).size() as u64;
+        let sizes = Vec::from_iter(below.filter(is_fetched).map(size_of));
+        let size = sizes.iter().copied().fold(size_of(inputs[0]), u64::max);
         let cuts = self.graph.layout(grid).cuts.clone();
-        let mut columns = Columns { cuts, cells: &reached, along: &along };
-        if let Some(cuts) = columns.narrowed(&across, size) {
-            grid = self.graph.add_cuts(grid, cuts.clone(), &schema.region, 0);
+        let mut columns = Columns { cuts, cells: reached, along: &along };
+        let mut copy = columns.narrowed(&across, size);
+        columns.cuts = copy.clone().unwrap_or(columns.cuts);
+        let mut together = 1;
+        // A pass may use one line of a further input for all its runs, so those have a brick each.
+        if let (Some(runs), [_]) = (&runs, &inputs[..]) {
+            let tiles = [columns.least_tile(&across), columns.cuts[along[0]].tile];
+            let most = columns.most_reach(&across, size.max(sizes.iter().sum()));
+            let share = runs.share(first, tiles, most);
+            if share.tile < tiles[1] {
+                columns.shorten(&across, share.tile);
+                copy = Some(columns.cuts.clone());
+            }
+            (together, columns.cells) = (share.runs, reaching(share.reach));
+        }
+        if let Some(cuts) = copy {
+            grid = self.graph.add_cuts(grid, cuts, &schema.region, 0);
             self.store_on(grid, &schema.region, &mut inputs)?;
-            columns.cuts = cuts;
         }
 
         // Lines and results end at the last axis, and the shorter list has axes of one cell first.
@@ -92,7 +110,7 @@ impl Lowering<'_> {
         };
         let (mut cuts, both) = (columns.face(&across, count), with(&line).hull(&with(&made)));
         let whole = |&len: &u64| Cut { chunk: len, brick: len, tile: len };
-        cuts.extend(runs.iter().map(|_| whole(&1)));
+        cuts.extend(runs.iter().map(|_| Cut { tile: 1, ..whole(&together) }));
         cuts.extend(both.shape()[cuts.len()..].iter().map(whole));
         let grid = Some(self.graph.add_cuts(grid, cuts, &both, 0));
         let mut indices = Vec::from_iter(schema.region.start().into_iter().map(Index::Fixed));
@@ -103,7 +121,7 @@ impl Lowering<'_> {
             indices[own] = Index::Along { axis, offset: schema.region.0[own].start as i64 };
         }
         if let Some(runs) = &runs {
-            indices[along[0]] = runs.index(origin, across.len(), both.rank() - line.len());
+            indices[along[0]] = runs.index(first.start, across.len(), both.rank() - line.len());
         }
         let most = limits::DIMS;
         ensure!(both.rank() <= most, Invalid, "the result would need over {most} dimensions");
@@ -216,7 +234,8 @@ impl Lowering<'_> {
             groups.as_ref().map(|it| Pools { groups: it.places().into(), before, after });
         let places = len.saturating_mul(window);
         let apart = groups.as_ref().zip(pools.as_ref());
-        let apart = apart.filter(|_| cells > POOLED_CELLS && places <= LISTED_PLACES);
+        let has_room = value.dims().len() < limits::DIMS && places <= LISTED_PLACES;
+        let apart = apart.filter(|_| cells > POOLED_CELLS && has_room);
         let runs = apart.map(|(it, pools)| Runs::of_pools(&it.name, pools, it.results().len()));
         // Each line is as long as the longest, so very uneven pools stay together.
         let runs = runs.filter(|runs| runs.count() * runs.width() <= 16 * LISTED_PLACES);

@@ -1,6 +1,6 @@
 //! Cutting the first axis of a line into runs, each of which makes a line of its own.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc};
+use std::{mem::replace, ops::Range, sync::Arc};
 
 use halocline_core::{Index, LineKind, Pools};
 
@@ -12,6 +12,19 @@ pub struct Runs {
     /// Each run's part of the `places`, or with none of the axis.
     spans: Vec<Range<u64>>,
     places: Option<Vec<u64>>,
+}
+
+/// How bricks of runs take the tiles of their axis.
+#[derive(Clone, Copy)]
+pub struct Share {
+    /// The length of those tiles.
+    pub tile: u64,
+    /// The runs in a brick.
+    pub runs: u64,
+    /// The most cells of the axis that come with one brick.
+    pub reach: u64,
+    /// Those that come with all the bricks.
+    fetched: u64,
 }
 
 impl Runs {
@@ -51,14 +64,50 @@ impl Runs {
     }
 
     /// About the most cells of the axis that come with one line, in tiles of this length.
-    pub fn reach(&self, tile: u64) -> u64 {
-        let width = self.width();
-        let Some(places) = &self.places else { return width };
-        let tiles = |start: u64| {
-            let line = &places[start as usize..][..width as usize];
-            BTreeSet::from_iter(line.iter().map(|x| x / tile)).len() as u64
+    pub fn reach(&self, axis: &Range<u64>, tile: u64) -> u64 {
+        if self.places.is_some() { self.in_bricks(axis, tile, 1).reach } else { self.width() }
+    }
+
+    /// A way to fetch each tile only a few times, with about `most` cells of the axis for a brick.
+    /// Its tiles are shorter than `tile`, down to `least`, only if that is worth a copy.
+    pub fn share(&self, axis: &Range<u64>, [least, tile]: [u64; 2], most: u64) -> Share {
+        let (len, width) = (axis.end - axis.start, self.width());
+        let joined = |tile| {
+            let mut best = self.in_bricks(axis, tile, 1);
+            // Wide windows make much work of few cells, which is still to be spread over the nodes.
+            while best.fetched > 2 * len && best.runs < self.count().min(2 * most / width) {
+                let more = self.in_bricks(axis, tile, 2 * best.runs);
+                if more.reach > most.max(best.reach) {
+                    break;
+                }
+                best = more;
+            }
+            best
         };
-        tile * self.starts().map(tiles).fold(1, u64::max)
+        let usual = joined(tile);
+        let mut short = usual;
+        while (short.fetched > 4 * len || short.reach > 2 * most.max(width))
+            && short.tile / 2 >= least
+        {
+            short = joined(short.tile / 2);
+        }
+        let gains = 2 * short.fetched <= usual.fetched || 2 * short.reach <= usual.reach;
+        if gains { short } else { usual }
+    }
+
+    fn in_bricks(&self, axis: &Range<u64>, tile: u64, runs: u64) -> Share {
+        let (starts, width) = (Vec::from_iter(self.starts()), self.width());
+        let tile_at = |x: u64| ((axis.start % tile + x) / tile) as usize;
+        let mut takers = vec![usize::MAX; tile_at(axis.end - axis.start) + 1];
+        let mut share = Share { tile, runs, reach: 0, fetched: 0 };
+        for (brick, starts) in starts.chunks(runs as usize).enumerate() {
+            let place = |at: u64| self.places.as_ref().map_or(at, |places| places[at as usize]);
+            let places = (starts[0]..starts[starts.len() - 1] + width).map(place);
+            let tiles = places.filter(|&x| replace(&mut takers[tile_at(x)], brick) != brick);
+            let cells = tile * tiles.count() as u64;
+            (share.reach, share.fetched) = (share.reach.max(cells), share.fetched + cells);
+        }
+        share
     }
 
     /// The place on an axis from `origin`, for lines along `axis` that follow each other along `outer`.

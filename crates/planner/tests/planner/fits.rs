@@ -114,6 +114,22 @@ fn lines_are_sized_by_the_tables_that_they_really_take() {
 }
 
 #[test]
+fn a_brick_of_pools_takes_little_however_they_are_scattered() {
+    let thin = |dim| json!({"op": "stride", "dim": dim, "by": 3});
+    for (shape, window) in [([30, 40], 31), ([180, 360], 1), ([180, 360], 5), ([360, 720], 1)] {
+        let sources = [sst(DType::Float32, [10_958, shape[0], shape[1]])];
+        let dims = ["time", "lat", "lon"];
+        let by_day = json!({
+            "op": "quantile", "q": [0.5], "dims": dims, "by": "time.dayofyear", "window": window,
+        });
+        for steps in [json!([by_day]), json!([thin("lat"), thin("lon"), by_day])] {
+            let taken = held(&sources, steps.clone()).1;
+            assert!(taken <= 384, "{taken} MiB for {steps} on {shape:?}");
+        }
+    }
+}
+
+#[test]
 fn smoothings_that_are_written_with_roll_do_not_multiply() {
     let mut steps = vec![json!({"op": "open", "source": "sst"})];
     for _ in 0..19 {
