@@ -154,3 +154,16 @@ def test_arguments_of_a_dataset(client: Client, tmp_path: Path) -> None:
         stored.to_netcdf(tmp_path / "a.nc", overwrite="no")
     with pytest.raises(Invalid, match="overwrite is True or False"):
         stored.store(fresh(), overwrite="no")
+
+
+def test_an_export_does_not_merge_heights_with_depths(
+    client: halocline.Client, tmp_path: Path
+) -> None:
+    def along(*ways: str) -> halocline.Dataset:
+        levels = [{"z": ("z", [2.0], {"positive": way} if way else {})} for way in ways]
+        arrays = [client.put(fresh(), xr.DataArray([1.0], it)) for it in levels]
+        return halocline.Dataset(dict(zip("abc", arrays, strict=True)))
+
+    along("", "down", "Down").to_netcdf(tmp_path / "sound.nc")
+    with pytest.raises(halocline.Invalid, match="not that of an earlier variable"):
+        along("", "down", "up").to_netcdf(tmp_path / "mixed.nc")

@@ -91,6 +91,11 @@ fn shared_coords(members: &mut [Member]) -> Result<BTreeMap<String, Coord>> {
         labels.coords.retain(|it| !it.dims.is_empty() || !wide.contains(&it.name));
         for coord in &labels.coords {
             let due = all.entry(coord.name.clone()).or_insert_with(|| coord.clone());
+            if let Some(way) = coord.attrs.get("positive") {
+                due.attrs.entry("positive").or_insert_with(|| way.clone());
+            }
+            let [own_way, due_way] = [coord, &*due]
+                .map(|it| crate::cf::text(&it.attrs, "positive").map(str::to_lowercase));
             let means_same = |attr: &&str| due.attrs.get(*attr) == coord.attrs.get(*attr);
             let has_same_times = || {
                 crate::counts_time(due)
@@ -98,6 +103,7 @@ fn shared_coords(members: &mut [Member]) -> Result<BTreeMap<String, Coord>> {
             };
             ensure!(
                 due.dims == coord.dims
+                    && (own_way.is_none() || own_way == due_way)
                     && (due.values == coord.values && ["units", "calendar"].iter().all(means_same)
                         || has_same_times()),
                 Invalid,
