@@ -124,7 +124,9 @@ class Regridder(Strict):
         to = [list(it) for it in [(first, height), *rest]]
         result = layers._then("regrid", dims=[LAYER, *self._dims], **matrix, to=to)
         band, row = (xr.DataArray(it, dims=first) for it in np.divmod(np.arange(length), height))
-        result = result.isel({BAND: 0} if height == length else {BAND: band, first: row})
+        # An array that still has the place of a dropped dimension takes no appends, hence `chunk`.
+        is_one = height == length
+        result = result.isel({BAND: 0}).chunk() if is_one else result.isel({BAND: band, first: row})
         result = result.rename({f"halocline:{dim}": dim for dim in self._to})
         # A result has the coordinates of all its operands.
         return result.where(self._grid.drop_attrs(), result)

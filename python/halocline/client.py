@@ -101,7 +101,9 @@ class Client(AccessCalls, Space):
 
     def dataset(self, name: str) -> Dataset:
         """A dataset as it is at one moment, or with `NAME@VERSION` as that write published it."""
-        return Dataset._stored(self._session, *self._session.dataset(*_split(name)))
+        name, number = _split(name)
+        arrays, labels = self._session.dataset(name, number)
+        return Dataset._stored(self._session, arrays, labels, is_numbered=number is not None)
 
     def _open(self, name: str, version: int | None) -> Array:
         name, number = _split(name)

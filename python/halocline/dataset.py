@@ -49,8 +49,14 @@ class Dataset(Strict, Mapping[str, Plan]):
             self._labels["coords"] = variables._labels["coords"]
 
     @classmethod
-    def _stored(cls, session: Session, arrays: list[tuple[str, Json]], labels: Json) -> Dataset:
-        found = cls({name: Array(session, stored) for name, stored in arrays})
+    def _stored(
+        cls,
+        session: Session,
+        arrays: list[tuple[str, Json]],
+        labels: Json,
+        is_numbered: bool = False,
+    ) -> Dataset:
+        found = cls({name: Array(session, stored, is_numbered) for name, stored in arrays})
         found._labels = labels
         return found
 
@@ -135,7 +141,8 @@ class Dataset(Strict, Mapping[str, Plan]):
             terms = {"batch": batch, "ttl": ttl_text(ttl), "overwrite": bool(overwrite)}
             jobs = []
             for own, request in zip(self, _pinned(session, self.values()), strict=True):
-                order = {"request_id": request_id(), "output": f"{name}.{own}"} | terms
+                order: Json = {"request_id": request_id(), "output": f"{name}.{own}"} | terms
+                order["chosen"] = _chosen(self[own])
                 jobs.append(Job(session, session.call("POST", route("jobs"), request | order)))
             return [job.result()._source for job in jobs]
 
@@ -259,6 +266,14 @@ def _check_units(parts: Iterable[xr.Dataset]) -> None:
             why = why if first and other and first != other else f"for {name}, one's {cause}"
             raise Invalid(f"the variables' labels differ: {why}") from None
         seen[name] = own | seen.get(name, {})
+
+
+def _chosen(plan: Plan) -> list[str]:
+    """The arrays that a plan reads only in versions whose numbers its user gave."""
+    opened = [(it.arguments["source"], it) for it in plan._step.walk() if it.op == "open"]
+    return sorted(
+        {name for name, _ in opened} - {name for name, it in opened if not it.is_numbered}
+    )
 
 
 def _pinned(session: Session, plans: Iterable[Plan]) -> list[Json]:

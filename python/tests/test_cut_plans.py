@@ -92,7 +92,7 @@ def test_pools_that_need_little_of_large_tiles_take_a_copy(
     cells = np.random.default_rng(0).random((2200, 2, 60, 70))
     local = xr.DataArray(cells, {"time": pd.date_range("2000", periods=2200)}, ["time", *"zyx"])
     both: list[Any] = [client.put(fresh(), local), local]
-    both = [sum(it.roll(x=by) for by in range(6)).isel(time=slice(9, None)) for it in both]
+    both = [sum((it.roll(x=by) for by in range(1, 6)), it).isel(time=slice(9, None)) for it in both]
     got, expected = [it.groupby("time.dayofyear").median(["time", *dims]) for it in both]
     assert len(got.explain().stages) == 3
     np.testing.assert_allclose(got.values, expected.transpose(*got.dims), rtol=1e-12)

@@ -179,3 +179,18 @@ def test_xarray_writes_a_dataset_that_dask_holds(site: Importer) -> None:
     lazy = site.client.put(fresh(), local).to_xarray(chunks={})
     lazy.to_netcdf(path := site.path(".nc"))
     xr.testing.assert_equal(xr.load_dataset(path), local)
+
+
+@pytest.mark.parametrize(
+    "other", [{"calendar": "365_day"}, {"units": "days since 1850-1-1"}], ids=["calendar", "units"]
+)
+def test_dates_that_are_spelt_in_two_ways_stay_dates(
+    client: halocline.Client, other: dict[str, str]
+) -> None:
+    clock = {"units": "days since 1850-01-01", "calendar": "noleap"}
+    a, b = (
+        client.put(fresh(), xr.DataArray([6e4], dims="x")).assign_attrs(it)
+        for it in (clock, clock | other)
+    )
+    for plan in (halocline.concat([a, b], "model"), np.maximum(a, b)):
+        assert {name: plan.attrs.get(name) for name in clock} == clock

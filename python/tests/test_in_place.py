@@ -36,6 +36,25 @@ def test_an_archive_keeps_its_key_as_a_later_operand(client: Client, dims: list[
         client.put(ctd.name, casts.transpose(*scaled.dims), append_dim="obs")
 
 
+@pytest.mark.parametrize(
+    "names", [{"obs": "profile"}, {"cast": "id"}, {"obs": "z", "z": "obs"}], ids=str
+)
+def test_an_archive_keeps_its_key_under_new_names(client: Client, names: dict[str, str]) -> None:
+    casts = xr.DataArray(np.ones((2, 2)), {"cast": ("obs", [1, 2])}, ["obs", "z"])
+    ctd, dim = client.put(fresh(), casts, key="cast"), names.get("obs", "obs")
+    renamed = ctd.rename(names).submit(ctd.name, overwrite=True).result()
+    assert renamed.key == {dim: (names.get("cast", "cast"),)}
+    with pytest.raises(halocline.Invalid, match="already has"):
+        client.put(ctd.name, renamed.compute(), append_dim=dim)
+
+
+def test_an_archive_keeps_a_key_of_none(client: Client) -> None:
+    events = xr.DataArray([1.0, 2], {"time": ("obs", np.zeros(2, "M8[ns]"))}, "obs")
+    log = client.put(fresh(), events, key="none")
+    log.clip(0).submit(log.name, overwrite=True).result()
+    assert client.put(log.name, events, append_dim="obs").sizes == {"obs": 4}
+
+
 def test_an_archive_takes_no_key_from_another_operand(client: Client) -> None:
     casts = xr.DataArray([1.0, 2], {"cast": ("obs", [1, 2])}, ["obs"])
     keyed, plain = client.put(fresh(), casts, key="cast"), client.put(fresh(), casts)
@@ -65,6 +84,64 @@ def test_variables_under_other_names_lose_no_append(client: Client, names: str) 
     assert cells(client, name) == {own: [1, 2, 3] for own in "uv"}
     store(client.dataset(name))
     assert cells(client, name) == {own: [1, 2, 3] for own in names}
+
+
+@pytest.mark.parametrize("kept", ["uv", "v"], ids=["beside-it", "without-it"])
+def test_a_variable_may_come_from_a_numbered_version_of_another(client: Client, kept: str) -> None:
+    client.put(name := fresh(), rows(1, 2))
+    stale = client.dataset(name).u
+    client.put(name, rows(3), append_dim="obs")
+    sea, first = client.dataset(name)[list(kept)], client[f"{name}.u@1"]
+    with pytest.raises(halocline.JobFailed, match="no longer the current"):
+        sea.assign(a=(first + stale).rename(obs="old")).store(name, overwrite=True)
+    old = {"a": first, "b": client.dataset(f"{name}@1").v}
+    sea.assign({own: it.rename(obs="old") for own, it in old.items()}).store(name, overwrite=True)
+    assert cells(client, name) == {own: [1, 2, 3] for own in kept} | {own: [1, 2] for own in old}
+
+
+@pytest.mark.parametrize("names", ["vu", "ab"], ids=["exchanged", "renamed"])
+@pytest.mark.parametrize("step", [lambda x: x, lambda x: x.assign_attrs(note="a")])
+def test_variables_under_other_names_keep_their_key(
+    client: Client, names: str, step: Callable[[Array], Plan]
+) -> None:
+    def casts(*numbers: int, names: str = "uv") -> xr.Dataset:
+        return rows(*numbers, names=names).assign_coords(cast=("obs", list(numbers)))
+
+    sea = client.put(name := fresh(), casts(1, 2), key="cast")
+    assert not step(sea.u).submit(f"{name}.alone").result().key
+    renamed = halocline.Dataset(dict(zip(names, map(step, [sea.u, sea.v]), strict=True)))
+    assert not renamed.store(fresh())[names[0]].key
+    renamed.store(name, overwrite=True)
+    with pytest.raises(halocline.Invalid, match="already has"):
+        client.put(name, casts(2, names=names), append_dim="obs")
+    client.put(name, casts(3, names=names), append_dim="obs")
+    assert cells(client, name) == {own: [1, 2, 3] for own in names}
+
+
+@pytest.mark.parametrize("is_moved", [True, False], ids=["archive", "mask"])
+def test_an_archive_that_is_regridded_forgets_its_projection(
+    site: Importer, is_moved: bool
+) -> None:
+    def day(number: int, zone: int, lat: float) -> xr.Dataset:
+        places = {"lat": (("y", "x"), [[lat, lat]]), "lon": (("y", "x"), [[5.0, 6.0]])}
+        sst = (("time", "y", "x"), [[[1.0, 2.0]]], {"grid_mapping": "crs"})
+        return in_zone(number, zone)[["crs", "time"]].assign(sst=sst).assign_coords(places)
+
+    def regridded(array: Array, to: xr.Dataset) -> Plan:
+        weights = xr.Dataset({"row": ("n", [1, 2]), "col": ("n", [1, 2]), "S": ("n", [1.0, 1.0])})
+        return halocline.Regridder(array, to, weights=weights)(array)
+
+    old, new = day(0, 31, 50), day(1, 32, 51 if is_moved else 50)
+    first, other = saved(site, old, new)
+    array = site.load(first)
+    if is_moved:
+        regridded(array, new).submit(array.name, overwrite=True).result()
+        site.cluster.run("import", other, array.name, "--append-dim", "time")
+        assert site.client[array.name].sizes["time"] == 2
+    else:
+        mask = site.client.put(fresh(), day(0, 31, 49).sst.isel(time=0, drop=True))
+        array.where(regridded(mask, old) > 0).submit(array.name, overwrite=True).result()
+        assert "central_meridian" in site.refusal(other, "--append-dim", "time", name=array.name)
 
 
 def test_a_jobs_latest_sources_are_of_one_moment(client: Client) -> None:

@@ -24,20 +24,44 @@ struct Description {
     /// See [`changes_archive`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     changes_archive: bool,
+    /// Whether it [succeeds](Target::succeeds) a source that has another name.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    succeeds_sibling: bool,
+}
+
+/// The name that a job writes.
+#[derive(Clone, Copy)]
+pub struct Target<'a> {
+    pub name: &'a str,
+    /// Whether the job is a part of the write of a dataset.
+    pub is_in_batch: bool,
+}
+
+impl Target<'_> {
+    /// Whether the output will take the appends that this source took, and so needs its guards.
+    pub fn succeeds(self, source: &str) -> bool {
+        source == self.name || self.is_in_batch && are_siblings(source, self.name)
+    }
+}
+
+fn are_siblings(a: &str, b: &str) -> bool {
+    a.rsplit_once('.').zip(b.rsplit_once('.')).is_some_and(|(a, b)| a.0 == b.0)
+}
+
+/// Whether a version was made from another variable of its dataset, in a write of that dataset.
+pub fn succeeds_sibling(version: &Version) -> bool {
+    parse_stored_json(&version.description).is_ok_and(|it: Description| it.succeeds_sibling)
 }
 
 /// Whether a job replaces an [archive](Version::is_archive) with what it makes of that archive, or of
 /// another in the same dataset. A dataset's variables are replaced together, as when two are swapped.
 async fn changes_archive(catalog: &Catalog, sources: &[Version], output: &str) -> Result<bool> {
-    fn dataset(name: &str) -> Option<&str> {
-        Some(name.rsplit_once('.')?.0)
-    }
     let archives =
         Vec::from_iter(sources.iter().filter(|it| it.is_archive()).map(|it| it.name.as_str()));
     if archives.contains(&output) {
         return Ok(true);
     }
-    if dataset(output).is_none() || !archives.iter().any(|name| dataset(name) == dataset(output)) {
+    if !archives.iter().any(|name| are_siblings(name, output)) {
         return Ok(false);
     }
     match catalog.open(output, None).await {
@@ -51,10 +75,12 @@ pub async fn description(
     catalog: &Catalog,
     origin: Origin,
     sources: &[Version],
-    output: &str,
+    output: Target<'_>,
 ) -> Result<String> {
-    let changes_archive = matches!(origin, Origin::Derive { .. })
-        && changes_archive(catalog, sources, output).await?;
+    let is_derived = matches!(origin, Origin::Derive { .. });
+    let changes_archive = is_derived && changes_archive(catalog, sources, output.name).await?;
+    let succeeds_sibling =
+        is_derived && sources.iter().any(|it| it.name != output.name && output.succeeds(&it.name));
     let mut earlier = Vec::new();
     for line in sources.iter().flat_map(lines) {
         if !earlier.contains(&line) {
@@ -69,7 +95,7 @@ pub async fn description(
     if let Some(last) = too_old {
         earlier.splice(..=last, [LEFT_OUT.to_owned()]);
     }
-    let description = Description { origin, earlier, changes_archive };
+    let description = Description { origin, earlier, changes_archive, succeeds_sibling };
     Ok(serde_json::to_string(&description).expect("plain data always serialises"))
 }
 

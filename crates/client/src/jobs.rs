@@ -30,6 +30,7 @@ impl Client {
             ttl: None,
             overwrite: false,
             batch: None,
+            chosen: Vec::new(),
         }
     }
 

@@ -27,6 +27,12 @@ impl Key {
         Self { labels, is_given: true }
     }
 
+    /// Whether an array that has the dimension `dim` and these coordinates has all its labels.
+    pub fn is_among(&self, dim: &String, coords: &BTreeMap<String, Vec<String>>) -> bool {
+        let is_along = |dims: &Vec<String>| dims.is_empty() || dims.contains(dim);
+        self.labels.iter().all(|name| coords.get(name).is_some_and(is_along))
+    }
+
     /// Whether it is the only rule for the steps along `dim`, which otherwise keep their order.
     pub fn allows_any_order(&self, dim: &str) -> bool {
         self.is_given && self.labels != [dim]

@@ -19,16 +19,17 @@ mod text;
 mod types;
 mod value;
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use halocline_core::{
-    Attrs, Fold, Formula, Keys, Labels, Layout, Operand, Region, Result, Schema, Step, ensure,
+    Attrs, Fold, Formula, Key, Keys, Labels, Layout, Operand, Region, Result, Schema, Step, ensure,
     limits,
 };
 use halocline_formats::{LaterMeanings, Sense};
 pub use lower::coord_hash;
 pub use stages::Explained;
 pub use text::describe;
+use value::Value;
 
 /// A stored array that a plan reads.
 #[derive(Clone, Debug)]
@@ -69,16 +70,16 @@ impl Calculation {
 /// Checks the steps, and orders only the work that their result needs. They start from the first
 /// source, and may open the others. The cluster keeps `copies` of each brick.
 pub fn plan(sources: &[Source], steps: &[Step], copies: u32) -> Result<Calculation> {
-    plan_while(sources, steps, copies, None, &|| true)
+    plan_while(sources, steps, copies, &[], &|| true)
 }
 
-/// As [`plan`], for a job that writes to `output`. It gives up between two steps once nobody wants
-/// the result.
+/// As [`plan`], for a job whose output takes the place of the sources with the `replaced` names. It
+/// gives up between two steps once nobody wants the result.
 pub fn plan_while(
     sources: &[Source],
     steps: &[Step],
     copies: u32,
-    output: Option<&str>,
+    replaced: &[String],
     is_wanted: &dyn Fn() -> bool,
 ) -> Result<Calculation> {
     check_size(steps, sources.len())?;
@@ -86,12 +87,16 @@ pub fn plan_while(
     assert!(has_labels || !needs_labels(steps), "these steps need their sources' labels");
     let (graph, result) = lower::lower(sources, steps, is_wanted)?;
     let grid = result.stored("be the result of a job")?;
-    let (formulas, steps) = stages::write(graph, &result, sources, copies)?;
-    let replaced =
-        sources.iter().filter(|it| Some(&*it.name) == output).max_by_key(|it| it.version);
+    let newest =
+        |name: &String| sources.iter().filter(|it| it.name == *name).max_by_key(|it| it.version);
+    let mut kept = Attrs::new();
+    for source in replaced.iter().filter_map(newest) {
+        kept.extend(guards(source, steps, &result)?);
+    }
+    let (formulas, asked) = stages::write(graph, &result, sources, copies)?;
     let is_shared = match sources.get(grid) {
         Some(source) if has_labels && result.schema.dims == source.schema.dims => {
-            replaced.is_none_or(|it| guards(it, &result.schema) == guards(source, &result.schema))
+            (replaced.is_empty() || kept == records(source, true))
                 && result.labels.is(&labels::Described::stored(source, &result.schema)?)
         }
         _ => !has_labels,
@@ -99,18 +104,54 @@ pub fn plan_while(
     let mut labels = (!is_shared).then(|| result.labels.written());
     if let Some(Labels { attrs, .. }) = &mut labels {
         attrs.retain(|name, _| ![Labels::KEYS, Labels::LATER_MEANINGS].contains(&&**name));
-        attrs.extend(replaced.iter().flat_map(|it| guards(it, &result.schema)));
+        attrs.extend(kept);
     }
-    Ok(Calculation { formulas, output: result.schema, labels, steps })
+    Ok(Calculation { formulas, output: result.schema, labels, steps: asked })
 }
 
 /// The records that guard a source's appends, which an output needs if it replaces that source.
-fn guards(source: &Source, output: &Schema) -> Attrs {
+fn guards(source: &Source, steps: &[Step], output: &Value) -> Result<Attrs> {
+    let regridded = steps.iter().flat_map(|step| match step {
+        Step::Regrid(regrid) => &regrid.dims[..],
+        _ => &[],
+    });
+    // On other dimensions, or on another grid with their names, its cells may be in another projection.
+    let mut is_in_place = source.schema.dims.iter().all(|dim| output.schema.axis(dim).is_ok());
+    for dim in BTreeSet::from_iter(regridded) {
+        let Ok(axis) = source.schema.axis(dim) else { continue };
+        is_in_place = is_in_place
+            && output.len(dim)? == source.schema.region.len(axis)
+            && labels::Described::stored(source, &source.schema)?.agrees_along(dim, &output.labels);
+    }
+    let mut records = records(source, is_in_place);
+    let keys = Keys::read(&records).0.into_iter().map(|key| under_new_names(key, steps, output));
+    Keys(keys.collect()).write(&mut records);
+    Ok(records)
+}
+
+/// A dimension and its key, as the steps rename them, unless the output has them as they are.
+fn under_new_names(old: (String, Key), steps: &[Step], output: &Value) -> (String, Key) {
+    let renamed = |name: &String| {
+        let renames = steps.iter().filter_map(|step| match step {
+            Step::Rename { names } => Some(names),
+            _ => None,
+        });
+        renames.fold(name, |name, names| names.get(name).unwrap_or(name)).clone()
+    };
+    let new =
+        (renamed(&old.0), Key { labels: old.1.labels.iter().map(renamed).collect(), ..old.1 });
+    let fits = |(dim, key): &(String, Key)| {
+        output.schema.axis(dim).is_ok() && key.is_among(dim, &output.labels.dims_by_name())
+    };
+    if !fits(&old) && fits(&new) { new } else { old }
+}
+
+/// A source's keys, and perhaps its grid mapping.
+fn records(source: &Source, with_mapping: bool) -> Attrs {
     let mut records = Attrs::new();
     let Some((labels, _)) = &source.labels else { return records };
     Keys::read(&labels.attrs).write(&mut records);
-    // On other dimensions, its cells may be in another projection.
-    if source.schema.dims.iter().all(|dim| output.axis(dim).is_ok()) {
+    if with_mapping {
         LaterMeanings::read(&labels.attrs).only_mappings().write(&mut records);
     }
     records

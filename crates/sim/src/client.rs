@@ -120,6 +120,7 @@ impl<'a> Client<'a> {
             ttl: None,
             overwrite: Overwrite::Always,
             batch: None,
+            chosen: Vec::new(),
             work,
         };
         let send = async || {

@@ -52,21 +52,18 @@ pub fn records(version: &Version, stored: &Labels) -> Result<Attrs> {
         return Ok(halocline_formats::records(&stored.attrs));
     };
     let opens_it = |it: &Step| matches!(it, Step::Open { source, .. } if *source == version.name);
-    if source != version.name && !steps.iter().any(opens_it) {
+    if source != version.name
+        && !steps.iter().any(opens_it)
+        && !crate::history::succeeds_sibling(version)
+    {
         return Ok(Attrs::new());
     }
     // But one that replaces a source takes the same appends, so it keeps what guards them.
     let (mut keys, mut records) = (Keys::read(&stored.attrs), Attrs::new());
     LaterMeanings::read(&stored.attrs).only_mappings().write(&mut records);
+    let coords = stored.coords.iter().map(|it| (it.name.clone(), it.dims.clone())).collect();
     keys.0.retain(|dim, key| {
-        let is_kept = |name: &String| {
-            stored
-                .coords
-                .iter()
-                .any(|it| it.name == *name && (it.dims.is_empty() || it.dims.contains(dim)))
-        };
-        let guards = key.is_given && !key.labels.is_empty() && version.schema.axis(dim).is_ok();
-        guards && key.labels.iter().all(is_kept)
+        key.is_given && version.schema.axis(dim).is_ok() && key.is_among(dim, &coords)
     });
     keys.write(&mut records);
     Ok(records)

@@ -61,6 +61,7 @@ pub async fn import(
         ttl,
         overwrite,
         batch,
+        chosen: Vec::new(),
         is_numbered: false,
     };
     let job = order.place(&api, prepared).await?;

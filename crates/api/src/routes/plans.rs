@@ -98,17 +98,21 @@ pub async fn prepare(
     user: &str,
     plan: &Plan,
     json: Bytes,
-    output: Option<&str>,
+    output: Option<crate::history::Target<'_>>,
 ) -> Result<Prepared> {
     let _turn = api.room.unconfirmed.take(user).await;
     let confirmed = async |opened: Vec<Version>| {
         let pins = opened.iter().map(Pin::of).collect();
-        let (length, json, output) = (json.len(), json.clone(), output.map(String::from));
+        let mut replaced = Vec::from_iter(opened.iter().map(|it| it.name.clone()));
+        replaced.retain(|name| output.is_some_and(|it| it.succeeds(name)));
+        // What its own name recorded comes last, and so prevails.
+        replaced.sort_by_key(|name| output.is_some_and(|it| it.name == name));
+        let (length, json) = (json.len(), json.clone());
         let task =
-            Task::Plan { user: user.into(), json, output: output.clone(), pins, detail: None };
+            Task::Plan { user: user.into(), json, replaced: replaced.clone(), pins, detail: None };
         task.confirm(
             api,
-            prepare_on(api, &api.room.own, user, (plan, length), output, opened, false),
+            prepare_on(api, &api.room.own, user, (plan, length), replaced, opened, false),
         )
         .await
     };
@@ -146,7 +150,7 @@ pub async fn repeat(
     api: &Api,
     user: &str,
     json: Bytes,
-    output: Option<String>,
+    replaced: Vec<String>,
     pins: &[Pin],
     detail: Option<Detail>,
 ) -> Result<Digest> {
@@ -166,7 +170,7 @@ pub async fn repeat(
     let opened = try_join_all(pins.iter().map(|pin| pin.open(api))).await?;
     let with_labels = detail.is_some_and(|detail| detail.labels);
     let (prepared, hash) =
-        prepare_on(api, &api.room.witness, user, (&plan, length), output, opened, with_labels)
+        prepare_on(api, &api.room.witness, user, (&plan, length), replaced, opened, with_labels)
             .await?;
     match detail {
         None => Ok(hash),
@@ -181,7 +185,7 @@ async fn prepare_on(
     workspace: &Workspace,
     user: &str,
     (plan, json_bytes): (&Plan, usize),
-    output: Option<String>,
+    replaced: Vec<String>,
     opened: Vec<Version>,
     with_labels: bool,
 ) -> Result<(Prepared, Digest)> {
@@ -211,7 +215,7 @@ async fn prepare_on(
             workspace.for_planning(&api.engine, user, labelled, may_be_brief).await?;
         let sources =
             try_join_all(versions.iter().map(|own| source(api, own, with_labels))).await?;
-        let output = output.clone();
+        let replaced = replaced.clone();
         let (caller, _waiting) = oneshot::channel::<()>();
         let plan = move || {
             let (_turns, start, is_late) = (turns, Instant::now(), Cell::new(false));
@@ -220,11 +224,7 @@ async fn prepare_on(
                 !is_late.get() && !caller.is_closed()
             };
             let calculation = match halocline_planner::plan_while(
-                &sources,
-                &steps,
-                copies,
-                output.as_deref(),
-                &is_wanted,
+                &sources, &steps, copies, &replaced, &is_wanted,
             ) {
                 Err(_) if is_late.get() => return Ok(ControlFlow::Continue((versions, steps))),
                 made => made?,
@@ -351,13 +351,14 @@ pub async fn plan(
     let task = Task::Plan {
         user: user.clone(),
         json,
-        output: None,
+        replaced: Vec::new(),
         pins: opened.iter().map(Pin::of).collect(),
         detail: Some(detail),
     };
     let own = async {
         let (prepared, _) =
-            prepare_on(&api, &api.room.own, &user, (&plan, length), None, opened, labels).await?;
+            prepare_on(&api, &api.room.own, &user, (&plan, length), Vec::new(), opened, labels)
+                .await?;
         answer(prepared, detail).await
     };
     let (planned, _room) = task.confirm(&api, own).await?;

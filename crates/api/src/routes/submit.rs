@@ -1,6 +1,6 @@
 //! Starting jobs.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use axum::{Extension, Json, extract::State, http::HeaderMap};
 use bytes::Bytes;
@@ -22,7 +22,7 @@ use crate::{
     Api, blocking,
     extract::{Path, Payload, Query, Verbatim},
     failure::Reply,
-    history,
+    history::{self, Target},
     model::{Generate, Job, Origin, Plan, Resubmit, Submit},
     present, synthetic,
 };
@@ -40,6 +40,8 @@ pub struct Order {
     pub ttl: Option<Ttl>,
     pub overwrite: Overwrite,
     pub batch: Option<String>,
+    /// See [`catalog::Submission::chosen`].
+    pub chosen: Vec<String>,
     /// Whether it gives the number of each version that it reads, so that no other try would find others.
     pub is_numbered: bool,
 }
@@ -70,6 +72,7 @@ impl Order {
             ttl,
             overwrite,
             batch,
+            chosen,
             is_numbered,
         } = self;
         check_request_id(&request_id)?;
@@ -79,12 +82,16 @@ impl Order {
             Ok(prepared) => prepared,
             Err(error) => return api.engine.coordinator().refuse(&user, &request_id, error).await,
         };
+        let target = Target { name: &output, is_in_batch: batch.is_some() };
         let description =
-            history::description(api.catalog(), origin, work.sources(), &output).await?;
+            history::description(api.catalog(), origin, work.sources(), target).await?;
+        let is_read = |name: &String| work.sources().iter().any(|it| it.name == *name);
+        let chosen = BTreeSet::from_iter(chosen.into_iter().filter(is_read)).into_iter().collect();
         let batch = batch.map(|it| super::datasets::batch_of(&user, &it));
         let pins = Vec::from_iter(work.sources().iter().filter(|_| !is_numbered).map(Pin::of));
         let request = Request {
             batch,
+            chosen,
             request_id: request_id.clone(),
             body,
             user: user.clone(),
@@ -155,7 +162,7 @@ async fn derived(
     user: &User,
     plan: Plan,
     json: Bytes,
-    output: Option<&str>,
+    output: Option<Target<'_>>,
     room: &mut Reservation,
 ) -> Result<(Origin, Work)> {
     let prepared = prepare(api, &user.name, &plan, json, output).await?;
@@ -217,14 +224,15 @@ pub async fn submit(
         ttl,
         overwrite,
         batch,
+        chosen,
     } = submit;
     let ttl = ttl_if_given(ttl)?;
     output.as_deref().map(check_output).transpose()?;
     let is_loose = |it: &Step| matches!(it, Step::Open { version: None, .. });
     let is_numbered = version.is_some() && !steps.iter().any(is_loose);
+    let target = output.as_deref().map(|name| Target { name, is_in_batch: batch.is_some() });
     let prepared =
-        derived(&api, &user, Plan { source, version, steps }, json, output.as_deref(), &mut room)
-            .await;
+        derived(&api, &user, Plan { source, version, steps }, json, target, &mut room).await;
     let output = output.unwrap_or_else(|| unnamed(&user.name, &request_id));
     let overwrite = Overwrite::asked(overwrite);
     let order = Order {
@@ -238,6 +246,7 @@ pub async fn submit(
         ttl,
         overwrite,
         batch,
+        chosen,
         is_numbered,
     };
     let job = order.place(&api, prepared).await?;
@@ -274,6 +283,7 @@ pub async fn generate(
         ttl,
         overwrite,
         batch: None,
+        chosen: Vec::new(),
         is_numbered: false,
     };
     let job = order.place(&api, prepared).await?;
@@ -310,8 +320,8 @@ pub async fn resubmit(
         }
         Origin::Derive { source, version, steps, .. } => {
             let plan = Plan { source, version: Some(version), steps };
-            derived(&api, &user, plan, first.description.into(), Some(&first.output), &mut room)
-                .await
+            let target = Target { name: &first.output, is_in_batch: false };
+            derived(&api, &user, plan, first.description.into(), Some(target), &mut room).await
         }
         Origin::Generate { seed, field } => {
             generated(&api, first.program.output, field, seed).await
@@ -338,6 +348,7 @@ pub async fn resubmit(
         ttl,
         overwrite,
         batch: None,
+        chosen: Vec::new(),
         is_numbered: true,
     };
     let job = order.place(&api, prepared).await?;

@@ -84,6 +84,7 @@ pub async fn create_upload(
         ttl,
         overwrite,
         batch,
+        chosen: Vec::new(),
         is_numbered: false,
     };
     let job = order.place(&api, prepared).await?;

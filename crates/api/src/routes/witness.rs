@@ -43,7 +43,8 @@ pub enum Task {
     Plan {
         user: String,
         json: Bytes,
-        output: Option<String>,
+        /// The sources whose guards the output keeps.
+        replaced: Vec<String>,
         pins: Vec<Pin>,
         detail: Option<Detail>,
     },
@@ -90,8 +91,8 @@ impl Task {
 
     async fn repeat(self, api: &Api) -> Result<Digest> {
         match self {
-            Self::Plan { user, json, output, pins, detail } => {
-                plans::repeat(api, &user, json, output, &pins, detail).await
+            Self::Plan { user, json, replaced, pins, detail } => {
+                plans::repeat(api, &user, json, replaced, &pins, detail).await
             }
             Self::Generate { schema, field } => Ok(submit::synthetic_labels(schema, field).await.1),
             Self::Attributes(texts) => uploads::repeat(&texts),

@@ -131,6 +131,10 @@ pub struct Submission {
     /// a [`Publication`](crate::Publication) gives it one.
     #[serde(default)]
     pub batch: Option<Digest>,
+    /// The sources whose versions its user asked for by number. Its batch does not need those to be
+    /// current.
+    #[serde(default)]
+    pub chosen: Vec<String>,
 }
 
 /// Which [archives](Version::is_archive) a job has its user's leave to replace.

@@ -52,10 +52,11 @@ enum Life {
 }
 
 impl Submission {
-    /// The highest version that it reads of each name.
+    /// The highest version that it reads of each name, other than the [chosen](Self::chosen).
     fn newest_read(&self) -> BTreeMap<String, u64> {
         let read = BTreeSet::from_iter(self.input.versions().map(|(name, at, _)| (name, at)));
-        read.into_iter().map(|(name, number)| (name.into(), number)).collect()
+        let read = read.into_iter().map(|(name, number)| (name.to_owned(), number));
+        read.filter(|(name, _)| !self.chosen.contains(name)).collect()
     }
 
     /// The name that its commit writes.

@@ -37,6 +37,7 @@ pub fn creation(request_id: &str, output: &str) -> Submission {
         revival: None,
         precedent_key: None,
         batch: None,
+        chosen: Vec::new(),
         body: None,
         trust_checks_within: None,
         protect: Protect::Auto,

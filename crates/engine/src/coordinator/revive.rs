@@ -40,6 +40,7 @@ impl Coordinator {
             replacing: None,
             precedent_key: None,
             batch: None,
+            chosen: Vec::new(),
             protect: halocline_core::Protect::Copies,
             body: None,
             trust_checks_within: None,

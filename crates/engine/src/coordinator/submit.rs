@@ -37,6 +37,8 @@ pub struct Request {
     pub overwrite: Overwrite,
     /// See [`Submission::batch`].
     pub batch: Option<Digest>,
+    /// See [`Submission::chosen`].
+    pub chosen: Vec<String>,
     /// What to make.
     pub work: Work,
 }
@@ -109,6 +111,7 @@ impl Coordinator {
             ttl,
             overwrite,
             batch,
+            chosen,
             trust_checks_within,
             protect,
             work,
@@ -154,6 +157,7 @@ impl Coordinator {
             revival: None,
             precedent_key: None,
             batch,
+            chosen,
             trust_checks_within,
             protect,
             body,

@@ -118,6 +118,7 @@ impl Target {
             ttl,
             overwrite,
             batch: None,
+            chosen: Vec::new(),
         };
         running.submit(client, &request, out).await
     }

@@ -180,6 +180,18 @@ impl Described {
             && self.coords.iter().zip(&other.coords).all(|(a, b)| a.is(b))
     }
 
+    /// Whether the coordinates along a dimension that both have are equal.
+    pub fn agrees_along(&self, dim: &String, other: &Self) -> bool {
+        self.coords.iter().filter(|own| own.dims.contains(dim)).all(|own| {
+            let mut same = other.coords.iter().filter(|it| it.coord.name == own.coord.name);
+            same.all(|it| {
+                own.is_over(&it.dims)
+                    && own.part.cells() == it.part.cells()
+                    && own.check_equal(it).is_ok()
+            })
+        })
+    }
+
     pub fn coord(&self, name: &str) -> Option<Coord> {
         self.coords.iter().find(|view| view.coord.name == name).map(View::read)
     }
@@ -296,9 +308,16 @@ impl Described {
     }
 
     /// Drops the attributes on which another operand disagrees, and takes none of its own.
+    /// Times of one kind [have been found to agree](Self::check_clocks), however they are spelt.
     pub fn drop_disputed(&mut self, other: &Self) {
-        let attrs = Arc::make_mut(&mut self.attrs);
+        let (scale, attrs) = (self.scale(), Arc::make_mut(&mut self.attrs));
         attrs.retain(|name, value| other.attrs.get(name).is_none_or(|other| other == value));
+        if scale.sense() > Sense::Quantity && Scale::of(attrs) != scale {
+            match other.scale().sense() == scale.sense() {
+                true => scale.mark(attrs),
+                false => Scale::forget_time(attrs),
+            }
+        }
     }
 
     /// Takes the coordinates of other operands, whose lengths agree. Those of the result's `dims`

@@ -58,6 +58,9 @@ pub struct Submit {
     /// Makes the output a draft, which stays hidden until this batch is published as a dataset.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub batch: Option<String>,
+    /// Other variables of that dataset whose versions were chosen on purpose, and need not be current.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub chosen: Vec<String>,
 }
 
 fn yes() -> bool {

@@ -165,6 +165,7 @@ fn a_repeated_edit_finds_its_job_although_its_base_has_been_purged() {
                 ttl: None,
                 overwrite: Overwrite::Always,
                 batch: None,
+                chosen: Vec::new(),
                 output: "a".into(),
                 description: String::new(),
                 reuse: false,

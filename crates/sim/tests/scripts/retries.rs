@@ -29,6 +29,7 @@ async fn again(cluster: &Cluster, job: &Job) -> (Job, Job) {
         ttl: None,
         overwrite: Overwrite::Always,
         batch: None,
+        chosen: Vec::new(),
         output: job.submission.output.clone(),
         description: String::new(),
         reuse: true,

@@ -35,6 +35,7 @@ async fn submit(cluster: &Cluster, node: usize, source: &Version, id: &str) -> J
         ttl: None,
         overwrite: Overwrite::Always,
         batch: None,
+        chosen: Vec::new(),
         work: Work::Derive { sources: vec![source.clone()], program, labels: None },
     };
     cluster.ask(node, async |engine| engine.coordinator().submit(request).await).await.unwrap().id
