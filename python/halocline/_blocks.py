@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -19,6 +19,9 @@ if TYPE_CHECKING:
     import xarray as xr
 
     from .plan import Plan
+
+#: The attributes that say what a key's numbers mean, and so what its groups' labels do.
+SCALE = ("units", "calendar", "dtype", "positive", "span_units")
 
 
 class Parts(Familiar):
@@ -77,6 +80,12 @@ class Key:
     rule: Json
     #: The coordinate of its bins, if the cluster's numbers only stand for that.
     labels: NDArray[Any] | None = None
+    attrs: Json | None = None
+
+    @property
+    def coord(self) -> object:
+        """Its labels, as `assign_coords` takes them."""
+        return (self.rule["dim"], self.labels, self.attrs) if self.attrs else self.labels
 
 
 def _name(key: Any, is_whole: bool = False) -> str:
@@ -93,7 +102,7 @@ def _apart(key: Key, keys: Sequence[Key]) -> Key:
     if sum(it.rule["dim"] == key.rule["dim"] for it in keys) == 1:
         return key
     start = _name(key.of, is_whole=True).removesuffix(_name(key.of))
-    return Key(key.of, key.rule | {"dim": start + key.rule["dim"]}, key.labels)
+    return replace(key, rule=key.rule | {"dim": start + key.rule["dim"]})
 
 
 def by_labels(plan: Plan, group: Any) -> Key:
@@ -112,7 +121,8 @@ def by_labels(plan: Plan, group: Any) -> Key:
         group = type(cells)(places, cells.coords, cells.dims)
     elif len(np.unique(numbers := labels.astype(float))) < len(labels):
         raise Invalid("the labels are too large for float64 to tell apart")
-    return Key(group, {"dim": name, "labels": numbers.tolist()}, labels)
+    attrs = {k: it for k, it in cells.attrs.items() if k in SCALE and labels.dtype.kind in "iuf"}
+    return Key(group, {"dim": name, "labels": numbers.tolist()}, labels, attrs)
 
 
 def by_edges(
@@ -158,7 +168,7 @@ def binned(plan: Plan, given: Sequence[Key]) -> Parts:
         if is_full and is_whole and plan.dtype.kind != "f":
             fold = {"fold": fold["fold"], "exact": True}
         result = plan._then("bins", keys=written, dims=dims, **fold)
-        labels = {it.rule["dim"]: it.labels for it in keys if it.labels is not None}
+        labels = {it.rule["dim"]: it.coord for it in keys if it.labels is not None}
         return (result.rename(names) if names else result).assign_coords(labels)
 
     return Parts(plan, reduce)

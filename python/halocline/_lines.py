@@ -54,11 +54,10 @@ class Lines(Builder):
         `temp.transform("depth", sigmas, target_data=sigma)` is the temperature on density surfaces.
         The levels' dimension is that of `target` if it is a DataArray, and otherwise `level`.
         """
-        from ._labels import encode_coord  # noqa: PLC0415 - xarray is slow to import.
-        from ._lists import by_dimension  # noqa: PLC0415
+        from ._lists import by_dimension, new_labels  # noqa: PLC0415 - xarray is slow to import.
 
         ((name, lists),) = by_dimension({"level": target}).items()
-        levels = encode_coord(name, lists["level"].variable)
+        levels = new_labels(name, lists["level"])
         along = self._operand(target_data)
         return self._then("transform", dim=dim, target=levels, target_data=along)
 
@@ -87,7 +86,7 @@ def polyval(coord: Plan | xr.DataArray, coeffs: Plan, degree_dim: str = "degree"
         labels, coeffs = labels.drop_attrs().assign_attrs(digits), coeffs.drop_attrs()
         # The cluster refuses a choice between dates that are written in two ways.
         other = coeffs.assign_attrs(own)._step
-        _ = coeffs.assign_attrs(digits)._then("where", cond=True, other=other)._outline
+        coeffs.assign_attrs(digits)._then("where", cond=True, other=other)._ask(labels="true")
     x, powers = labels._then("positions"), coeffs[degree_dim].values.tolist()
     result = coeffs.sel({degree_dim: max(powers)}, drop=True)
     for power in reversed(range(max(powers))):

@@ -10,7 +10,9 @@ import xarray as xr
 
 from ._builder import Builder
 from ._labels import encode_coord
+from ._marks import unpacked
 from ._select import MISSING, label
+from ._session import Json
 from .errors import Invalid
 
 if TYPE_CHECKING:
@@ -72,6 +74,11 @@ def as_list(dim: str, one: Any) -> xr.DataArray:
     """One label as a list of one, with any attributes that it has."""
     one = one.compute() if isinstance(one, Builder) else one
     return xr.DataArray(np.ravel(one), dims=dim, attrs=getattr(one, "attrs", None))
+
+
+def new_labels(name: str, given: xr.DataArray) -> Json:
+    """A list as a result's coordinate. Like a dimension's own, it is decoded but for its range."""
+    return encode_coord(name, unpacked(given.variable, valid_range=False))
 
 
 def with_coords_of(plan: Plan, given: xr.DataArray) -> Plan:

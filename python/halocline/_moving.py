@@ -79,9 +79,10 @@ class Moving(Builder):
         **more: int | tuple[int, int],
     ) -> Plan:
         """Adds cells at the ends of dimensions, as in `lon=2` or `time=(1, 0)`."""
-        fill = (
-            constant_values.item() if isinstance(constant_values, np.generic) else constant_values
-        )
+        fill: object = constant_values
+        if isinstance(fill, np.datetime64 | np.timedelta64) and not np.isnat(fill):
+            raise Invalid(f"constant_values is a number in the array's units, not {fill!r}")
+        fill = fill.item() if isinstance(fill, np.generic) else fill
         if not isinstance(fill, int | float | None):
             raise Invalid("constant_values is one number; pad each side by itself for others")
         plan, rule = self._itself, {"mode": mode, "fill_value": self._operand(fill)}
@@ -115,13 +116,13 @@ class Moving(Builder):
 
         DataArrays that share a dimension are read side by side, as the points of a track.
         """
-        from ._labels import encode_coord  # noqa: PLC0415 - xarray is slow to import.
-        from ._lists import as_list, by_dimension, with_coords_of  # noqa: PLC0415
+        # xarray is slow to import.
+        from ._lists import as_list, by_dimension, new_labels, with_coords_of  # noqa: PLC0415
 
         plan, wanted = self._itself, {**(coords or {}), **more}
         single = {dim: as_list(dim, it) for dim, it in wanted.items() if not np.ndim(it)}
         for lists in by_dimension(wanted | single).values():
-            written = [encode_coord(dim, it.variable) for dim, it in lists.items()]
+            written = [new_labels(dim, it) for dim, it in lists.items()]
             plan = plan._then("interp", coords=written, method=method)
             for given in lists.values():
                 plan = with_coords_of(plan, given)

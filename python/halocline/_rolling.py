@@ -79,7 +79,7 @@ class Rolling(Familiar):
             result = (
                 count if fold == "count" else self._along(result, dim, "sum" if is_sum else fold)
             )
-        result = result / count if fold == "mean" else result
+        result = _mean(self._subject, result, count) if fold == "mean" else result
         return narrowed(result.where(count >= least), self._subject.dtype)
 
     def _along(self, plan: Plan, dim: str, fold: str, min_periods: int | None = 1) -> Plan:
@@ -112,8 +112,8 @@ class Cumulative(Familiar):
     def mean(self) -> Plan:
         """The mean of the values so far."""
         subject = self._subject
-        mean = subject.astype(float).cumsum(self._dim) / subject.notnull().cumsum(self._dim)
-        return narrowed(mean, subject.dtype)
+        total, count = (it.cumsum(self._dim) for it in (subject.astype(float), subject.notnull()))
+        return narrowed(_mean(subject, total, count), subject.dtype)
 
     def __repr__(self) -> str:
         return f"<halocline.Cumulative {self._dim}>"
@@ -139,3 +139,8 @@ class RollingExp(Familiar):
 
     def __repr__(self) -> str:
         return f"<halocline.RollingExp {self._window['dim']}, alpha={self._window['alpha']:g}>"
+
+
+def _mean(subject: Plan, total: Plan, count: Plan) -> Plan:
+    """A total of dates has lost their units. The mean has those that adding a number would keep."""
+    return (subject + 0.0)._then("where", cond=False, other=(total / count)._step)

@@ -150,6 +150,8 @@ class Windows(Builder):
         try:
             if np.ma.is_masked(weights) or np.iscomplexobj(weights):
                 raise TypeError("some are masked or complex")
+            if np.asarray(weights).dtype.kind in "mM":
+                raise TypeError("they are times")
             kernel = np.asarray(weights, np.float64)
         except (TypeError, ValueError) as cause:
             raise Invalid(f"the weights are not an array of numbers: {cause}") from None

@@ -415,3 +415,101 @@ def test_weights_of_a_fine_box_nearby_are_refused(client: halocline.Client) -> N
     target = xr.Dataset(coords={"lat": new, "lon": new + 2})
     with pytest.raises(halocline.Invalid, match="most of the target's cells"):
         halocline.Regridder(client.put(fresh(), square(24)), target, weights=weights)
+
+
+TIMES = [
+    {"units": "days since 2000-01-01", "calendar": "noleap"},
+    {"units": "nanoseconds", "dtype": "timedelta64[ns]"},
+    {"span_units": "days"},
+]
+
+
+@pytest.mark.parametrize("time", [np.datetime64("2000-01-05", "ns"), np.timedelta64(5, "ns")])
+def test_a_time_is_not_taken_for_a_constant(client: halocline.Client, time: Any) -> None:
+    dates = client.put(fresh(), xr.DataArray([1.0, np.nan], dims="x", attrs=TIMES[0]))
+    calls: list[Call] = [
+        lambda it: dates.pad(x=1, constant_values=it),
+        lambda it: dates.stencil([it], "x"),
+        lambda it: dates.shift(x=1, fill_value=it),
+        lambda it: dates.where(dates > 0, it),
+        lambda it: dates.isin([it]),
+        dates.fillna,
+        dates.clip,
+    ]
+    for call in calls:
+        with pytest.raises(halocline.Invalid):
+            call(time)
+    padded = dates.pad(x=(1, 0), constant_values=time.dtype.type("NaT", "ns"))
+    np.testing.assert_array_equal(padded.values, [np.nan, 1, np.nan])
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda x, levels: x.interp(z=levels),
+        lambda x, levels: x.interp(z=levels[0]),
+        lambda x, levels: x.interp_like(xr.DataArray([0, 0, 0], {"z": levels})),
+        lambda x, levels: x.transform("z", levels[:2], target_data=x.coordinate("z")),
+    ],
+)
+def test_new_labels_are_decoded(client: halocline.Client, call: Callable[..., Any]) -> None:
+    packing = {"scale_factor": 0.5, "_FillValue": 4, "valid_max": 2, "units": "m"}
+    levels = xr.DataArray(np.array([1, 3, 4], "int16"), dims="z", attrs=packing)
+    got = call(line(client, [0.0, 1, 2, 3, 4], units="m"), levels).compute()
+    for values in got.values, got.z.values:
+        np.testing.assert_array_equal(values.ravel(), [0.5, 1.5, np.nan][: got.size])
+    assert got.z.attrs == {"units": "m"}
+
+
+def test_written_labels_keep_no_packing(client: halocline.Client) -> None:
+    z = {"name": "z", "dims": ["z"], "dtype": "int8", "data": [1], "attrs": {"scale_factor": 9}}
+    got = line(client, [0.0, 2])._then("interp", coords=[z]).compute()
+    assert (got.item(), got.z.item(), got.z.attrs) == (0.5, 1, {})
+
+
+@pytest.mark.parametrize("attrs", [*TIMES, {"units": "YYYYMMDD"}, {"units": "m", "note": "kept"}])
+@pytest.mark.parametrize("dtype", ["float32", "int32"])
+def test_every_mean_means_the_same(client: halocline.Client, attrs: Any, dtype: str) -> None:
+    cells = xr.DataArray(np.arange(6, dtype=dtype).reshape(2, 3), dims=["y", "x"], attrs=attrs)
+    stored = client.put(fresh(), cells)
+    calls: list[Call] = [
+        lambda x: x.rolling(y=2, x=2, min_periods=1).mean(),
+        lambda x: x.cumulative("x").mean(),
+    ]
+    due = stored.mean("x")
+    for call in calls:
+        got = call(stored).compute()
+        np.testing.assert_array_equal(got, call(cells))
+        got.attrs.pop("history")
+        assert got.attrs == {name: it for name, it in due.attrs.items() if name != "history"}
+        assert got.dtype == due.dtype
+
+
+def test_groups_of_dates_are_labelled_by_dates(client: halocline.Client) -> None:
+    days = xr.DataArray([3.0, 1, 3], dims="z", name="day", attrs={"units": "days since 2000-01-01"})
+    cells = line(client, pd.to_datetime(["2000-01-04", "2000-01-02", "2000-01-04"]))
+    for key in client.put(fresh(), days), days, cells.coordinate("z"), [days.astype(int)]:
+        got = cells.groupby(key).sum().compute()
+        assert got.values.tolist() == [1, 2]
+        assert [str(it)[:10] for it in got[got.dims[0]].values] == ["2000-01-02", "2000-01-04"]
+
+
+def test_groups_of_whole_numbers_keep_their_meaning(client: halocline.Client) -> None:
+    day = "z", [20000131, 20000131, 20000201], {"units": "YYYYMMDD"}
+    digits = line(client, [0, 1, 2]).assign_coords(day=day).groupby("day")
+    means = digits.mean()
+    assert means.day.attrs == (digits - means).day.attrs == {"units": "YYYYMMDD"}
+    assert (digits - means).values.tolist() == [-0.5, 0.5, 0]
+
+
+def test_latest_is_detrended_along_digits(client: halocline.Client) -> None:
+    time = "time", [20000130, 20000131, 20000201, 20000202], {"units": "YYYYMMDD"}
+    cells, name = xr.DataArray(np.arange(4.0), {"time": time}), fresh()
+    client.put(name, cells[:3])
+    sst = client.latest(name)
+    fit = sst.polyfit("time", 1).polyfit_coefficients
+    rest = sst - halocline.polyval(sst.coordinate("time"), fit)
+    client.put(name, cells[3:], append_dim="time")
+    np.testing.assert_allclose(run(rest).read(), np.zeros(4), atol=1e-6)
+    with pytest.raises(halocline.Invalid, match="count dates differently"):
+        halocline.polyval(xr.DataArray([200002], dims="time", attrs={"units": "YYYYMM"}), fit)

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use halocline_core::{Attrs, Coord, CoordValues, DType, Index, Result, ensure, error};
-use halocline_formats::{DateParts, Frequency, dates, is_time, label, positions};
+use halocline_formats::{DateParts, Frequency, Scale, dates, is_time, label, positions};
 
 use crate::{labels::numbers, value::Value};
 
@@ -23,8 +23,8 @@ pub struct Groups {
     pub axis: usize,
     /// Each cell's label, or for seasons its place among them.
     keys: Vec<i64>,
-    /// For periods, what makes their keys dates.
-    units: Option<Attrs>,
+    /// What the keys mean. For periods, it makes them dates.
+    attrs: Attrs,
     /// The label of each result, in ascending order. A period has one even if it has no cells.
     labels: Vec<i64>,
 }
@@ -67,20 +67,20 @@ impl Groups {
         if dim != name && value.schema.axis(name).is_ok() {
             return Err(refuse(&format!("the array already has a dimension {name:?}")));
         }
-        let (keys, labels, units) = match rule {
+        let (keys, labels, attrs) = match rule {
             Rule::Part(key) => {
                 let dates = dates(&coord).map_err(|cause| refuse(&cause.message))?;
                 let keys: Vec<_> = dates.iter().map(key).collect();
                 let labels = distinct(&keys);
-                (keys, labels, None)
+                (keys, labels, Attrs::new())
             }
             Rule::Period(frequency) => {
                 let periods = frequency.periods(&coord).map_err(|cause| refuse(&cause.message))?;
-                (periods.of_dates, periods.labels, Some(periods.attrs))
+                (periods.of_dates, periods.labels, periods.attrs)
             }
         };
         let axis = value.schema.axis(dim)?;
-        Ok(Self { name: name.into(), dim: dim.clone(), axis, keys, units, labels })
+        Ok(Self { name: name.into(), dim: dim.clone(), axis, keys, attrs, labels })
     }
 
     /// A group for each of a coordinate's whole numbers.
@@ -92,7 +92,9 @@ impl Groups {
         let (name, axis, labels) = (coord.name.clone(), value.schema.axis(dim)?, distinct(&keys));
         let is_free = name != "season" && (name == *dim || value.schema.axis(&name).is_err());
         ensure!(is_free, Invalid, "that name is taken; rename the coordinate");
-        Ok(Self { name, dim: dim.clone(), axis, keys, units: None, labels })
+        let mut attrs = Attrs::new();
+        Scale::of(&coord.attrs).mark(&mut attrs);
+        Ok(Self { name, dim: dim.clone(), axis, keys, attrs, labels })
     }
 
     /// Each cell's group. Only the groups that have cells are numbered, in ascending order.
@@ -130,7 +132,7 @@ impl Groups {
                 seen.insert(run[0]),
                 Invalid,
                 "a running total by {0} needs each {0} to be one run of cells, and {1} comes back",
-                if self.units.is_some() { "period" } else { &self.name },
+                if self.is_by_period() { "period" } else { &self.name },
                 self.label(run[0])
             );
         }
@@ -151,7 +153,7 @@ impl Groups {
                 let key = |name: &String| Some(SEASONS.iter().position(|own| own == name)? as i128);
                 names.iter().map(key).collect()
             }
-            _ if self.units.is_some() => {
+            _ if self.is_by_period() => {
                 let origin = self.coord(name, &[0]);
                 let start = positions(&origin, &origin)?[0].0;
                 let since = positions(&coord, &origin)?.into_iter().map(|(at, _)| at - start);
@@ -183,7 +185,11 @@ impl Groups {
     }
 
     fn is_by_season(&self) -> bool {
-        self.name == "season" && self.units.is_none()
+        self.name == "season" && !self.is_by_period()
+    }
+
+    fn is_by_period(&self) -> bool {
+        is_time(&self.attrs)
     }
 
     fn coord(&self, dim: &str, keys: &[i64]) -> Coord {
@@ -195,8 +201,7 @@ impl Groups {
                 keys.iter().flat_map(|key| key.to_le_bytes()).collect(),
             )
         };
-        let attrs = self.units.clone().unwrap_or_default();
-        Coord { name: self.name.clone(), dims: vec![dim.into()], values, attrs }
+        Coord { name: self.name.clone(), dims: vec![dim.into()], values, attrs: self.attrs.clone() }
     }
 }
 

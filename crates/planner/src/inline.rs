@@ -86,5 +86,7 @@ pub fn coord(
         (None, None, Some(names)) => CoordValues::Text(names.clone()),
         _ => return Err(error!(Invalid, "coordinate {name:?} needs dtype and data, or text")),
     };
-    Ok(Coord { name: name.clone(), dims: dims.clone(), values, attrs: attrs.clone() })
+    let mut attrs = attrs.clone();
+    Labels::drop_packing(&mut attrs);
+    Ok(Coord { name: name.clone(), dims: dims.clone(), values, attrs })
 }
