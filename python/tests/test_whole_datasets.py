@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -94,6 +95,26 @@ def test_rival_writers_take_turns(client: Client, monkeypatch: pytest.MonkeyPatc
     after_first(monkeypatch, "result", lambda: client.put(name, rows(3), overwrite=True))
     client.put(name, rows(4), overwrite=True)
     assert cells(client, name) == {"u": [4], "v": [4]}
+
+
+def test_a_writer_without_rivals_starts_again_at_once(
+    client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    put, name, spans = Client.put, fresh(), list[tuple[float, float]]()
+
+    def losing(self: Client, *arguments: Any, **options: Any) -> Any:
+        start, draft = time.monotonic(), put(self, *arguments, **options)
+        if len(spans) < 12:
+            time.sleep(0.4)
+            client.delete(draft.name)
+            spans.append((start, time.monotonic()))
+        return draft
+
+    monkeypatch.setattr(Client, "put", losing)
+    put(client, name, rows(1, 2, names="u"))
+    assert cells(client, name) == {"u": [1, 2]}
+    assert len(spans) == 12
+    assert spans[-1][1] - spans[0][0] < 2 * sum(end - start for start, end in spans)
 
 
 def test_a_failed_store_leaves_nothing(client: Client) -> None:

@@ -124,7 +124,7 @@ impl Client {
         E: From<Error>,
         F: Future<Output = Result<Vec<ArrayInfo>, E>>,
     {
-        let mut losses = 0;
+        let (mut tries, mut losses, mut seen) = (1, 0, None);
         loop {
             let start = Instant::now();
             let basis = match &write.append_dim {
@@ -134,13 +134,19 @@ impl Client {
             let drafts = draft().await?;
             match self.publish(write, basis, drafts).await {
                 // A draft is gone once the version that it was to replace has been pruned.
-                Err(Error { kind: ErrorKind::Conflict | ErrorKind::Gone, .. })
-                    if losses + 1 < TRIES => {}
+                Err(Error { kind: ErrorKind::Conflict | ErrorKind::Gone, .. }) if tries < TRIES => {
+                    tries += 1
+                }
                 outcome => return Ok(outcome?),
             }
             self.end_batch(&write.batch).await?;
-            make_room(start, losses).await;
-            losses += 1;
+            // A try also fails if a draft loses a copy, and then there is no rival to wait for.
+            let now =
+                self.json::<DatasetVersions>(Call::get(&["datasets", &write.name])).await.ok();
+            if std::mem::replace(&mut seen, now) != seen {
+                make_room(start, losses).await;
+                losses += 1;
+            }
         }
     }
 
