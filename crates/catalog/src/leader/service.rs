@@ -176,7 +176,7 @@ impl Service {
             state.check_mounts(peer.id, info, holder)?;
             state.incarnation(holder).is_some() && !liveness.silent().contains(&holder)
         };
-        if is_taken { self.link.check_claim(&peer.addr, *attempt).await } else { Ok(()) }
+        if is_taken { self.link.check_claim(peer, *attempt).await } else { Ok(()) }
     }
 
     pub async fn confirm(&self, policy: impl Into<LinearizerOption>) -> Result<(), Refusal> {

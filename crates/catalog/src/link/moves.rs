@@ -2,10 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use halocline_core::{Error, Peer, Result, ensure, error};
+use halocline_core::{Error, Peer, Result, error};
 
 use super::{Link, greetings::gather};
 use crate::{lineage::Hold, wire::Greeting};
+
+/// Ends every refusal of a node whose folder another node is running on, and no other.
+const TWINS: &str = "stop one of the two for good";
 
 pub(crate) fn sealed_for_a_move() -> Error {
     error!(
@@ -53,14 +56,16 @@ impl Link {
         // A backup may be tried out beside the cluster that it came from.
         if matches!(self.hold(), None | Some(Hold::Copied | Hold::Sealed { .. })) {
             for Greeting { from, .. } in self.look_at(known).await {
-                ensure!(
-                    from.id != self.me.id,
-                    Conflict,
-                    "this folder is a copy of the node that is running at {}; to move the node, \
-                     stop that one, or to try out a backup, put an empty file named `restored` in \
-                     the folder",
-                    from.addr
-                );
+                if from.id == self.me.id {
+                    self.hold_as_copy().await;
+                    return Err(error!(
+                        Conflict,
+                        "this folder is a copy of the node that is running at {}; to move the node, \
+                         stop that one, or to try out a backup, put an empty file named `restored` \
+                         in the folder",
+                        from.addr
+                    ));
+                }
             }
         }
         // A copy at a new address looks for others only through its seeds.
@@ -72,15 +77,29 @@ impl Link {
         Ok(())
     }
 
+    /// Passes on the cluster's refusal of this node, which gets a hold if it has proved to be a twin.
+    pub async fn remember_twin(&self, refusal: Error) -> Error {
+        if refusal.message.ends_with(TWINS) {
+            self.hold_as_copy().await;
+        }
+        refusal
+    }
+
+    /// A twin is started again and again. It must not vote on the day that it cannot hear the other.
+    async fn hold_as_copy(&self) {
+        self.change_standing(|own| _ = own.hold.get_or_insert(Hold::Copied));
+        if let Err(error) = self.save_standing().await {
+            tracing::warn!("this folder could not be marked as a copy: {error}");
+        }
+    }
+
     /// Fails if a node that calls from a new address still runs at the one on record.
     pub async fn check_vacated(&self, node: &Peer, recorded: String) -> Result<()> {
         match self.greet(recorded).await {
             Some(Greeting { from, .. }) if from.id == node.id && from.addr != node.addr => {
                 Err(error!(
                     Conflict,
-                    "this same node is running at {}, on a copy of this folder; stop one of the two \
-                     for good",
-                    from.addr
+                    "this same node is running at {}, on a copy of this folder; {TWINS}", from.addr
                 ))
             }
             _ => Ok(()),
@@ -89,15 +108,17 @@ impl Link {
 
     /// Fails if another process answers at an address than the one that makes this attempt to
     /// register there.
-    pub async fn check_claim(&self, addr: &str, attempt: u64) -> Result<()> {
-        let answer = self.say_hello(addr.into(), self.greeting()).await;
-        ensure!(
-            answer.is_none_or(|greeting| greeting.attempt == attempt),
+    pub async fn check_claim(&self, Peer { id, addr }: &Peer, attempt: u64) -> Result<()> {
+        let answer = self.say_hello(addr.clone(), self.greeting()).await;
+        let Some(other) = answer.filter(|it| it.attempt != attempt) else { return Ok(()) };
+        let advice = match other.from.id == *id {
+            true => format!(", and since one folder is a copy of the other, {TWINS}"),
+            false => String::new(),
+        };
+        Err(error!(
             Conflict,
-            "another node is running at {addr}, which this one advertises; correct --advertise, and \
-             if one folder is a copy of the other, stop one of the two for good"
-        );
-        Ok(())
+            "another node is running at {addr}, which this one advertises; correct --advertise{advice}"
+        ))
     }
 
     /// Notes where a node of this history has spoken from.

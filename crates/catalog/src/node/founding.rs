@@ -22,8 +22,7 @@ impl LocalNode {
         let link = &self.link;
         if link.cluster.initialized() {
             link.spend_permit().await;
-            self.wait_while_held().await;
-            return Ok(());
+            return self.wait_while_held().await;
         }
         let (cluster, is_new) = tokio::select! {
             biased;

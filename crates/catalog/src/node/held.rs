@@ -2,12 +2,13 @@
 //!
 //! One old disk must catch up with the others, but a restored backup must not, and neither may it
 //! resume its jobs or accept its tokens. A node cannot tell the two apart by itself, so it waits
-//! until it finds a leader that was elected without any copy, or until an operator decides.
+//! until it finds a leader that was elected without any copy, or until an operator decides. That
+//! leader must have registered it, which shows that it has a quorum now and hears no twin.
 //!
 //! A sealed node that missed `halocline resume` may be a latecomer, or a machine that the cluster has
 //! left. Only the resumed cluster's leader can tell, so the node asks it.
 
-use halocline_core::{Error, error};
+use halocline_core::{Error, ErrorKind, Result, error};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -16,14 +17,14 @@ use crate::{
     node::LocalNode,
     timeouts,
     wire::{
-        Greeting,
-        recovery::{Inspect, Rejoin},
+        Greeting, LeaderRequest, Refusal,
+        recovery::{Enrol, Inspect, Rejoin},
     },
 };
 
 impl LocalNode {
-    /// Returns once this node has no hold.
-    pub(super) async fn wait_while_held(&self) {
+    /// Returns once this node has no hold, or with the reason why the cluster refuses it.
+    pub(super) async fn wait_while_held(&self) -> Result<()> {
         let link = &self.link;
         while let Some(hold) = link.hold() {
             link.report(match hold {
@@ -47,7 +48,7 @@ impl LocalNode {
                 ),
             });
             for greeting in link.greet_anyone(link.contacts()).await {
-                if self.may_follow(hold, &greeting).await {
+                if self.may_follow(hold, &greeting).await? {
                     link.change_standing(|own| {
                         if own.hold == Some(hold) {
                             own.clone_from(&greeting.standing);
@@ -65,6 +66,7 @@ impl LocalNode {
                 link.greet_all(link.addresses()).await;
             }
         }
+        Ok(())
     }
 
     /// Returns once this node has abandoned its provisional branches, with the reason why it stops.
@@ -94,24 +96,37 @@ impl LocalNode {
     }
 
     /// Whether this node may give up its hold, and join the catalog of the node that has greeted it.
-    async fn may_follow(&self, hold: Hold, greeting: &Greeting) -> bool {
+    async fn may_follow(&self, hold: Hold, greeting: &Greeting) -> Result<bool> {
         let (theirs, own) = (&greeting.standing, self.link.standing());
         let is_candidate = greeting.cluster.as_ref() == self.link.cluster.get()
             && theirs.hold.is_none()
             && theirs.lineage.descends_from(&own.lineage)
             && (theirs.lineage != own.lineage || theirs.generation >= own.generation);
-        let Some(leader) = greeting.leader.as_ref().filter(|_| is_candidate) else { return false };
+        let Some(leader) = greeting.leader.as_ref().filter(|_| is_candidate) else {
+            return Ok(false);
+        };
         let answer = async {
             match hold {
-                // A greeting may name a leader that was lost long ago.
-                Hold::Copied => Ok(self.call_peer(&greeting.from, Inspect {}).await?.has_leader),
-                Hold::Sealed { seal, .. } if theirs.lineage != own.lineage => {
-                    self.call_peer(&leader.peer, Rejoin { node: self.link.me.clone(), seal }).await
+                Hold::Copied => {
+                    self.call_peer(&greeting.from, Enrol(self.new_registration())).await
                 }
-                _ => Ok(false),
+                Hold::Sealed { seal, .. } if theirs.lineage != own.lineage => self
+                    .call_peer(&leader.peer, Rejoin { node: self.link.me.clone(), seal })
+                    .await
+                    .map(Ok),
+                _ => Ok(Ok(false)),
             }
         };
-        timeout(timeouts::INSPECTION, answer).await == Ok(Ok(true))
+        timeout(timeouts::INSPECTION, answer).await.ok().and_then(Result::ok).unwrap_or(Ok(false))
+    }
+
+    /// Answers an [`Enrol`].
+    pub(super) async fn enrol(&self, Enrol(register): &Enrol) -> Result<bool> {
+        let write = LeaderRequest::Write(register.clone().into());
+        match self.link.forward(register.peer.clone(), write).await {
+            Err(Refusal::Final(refusal)) if refusal.kind != ErrorKind::Unavailable => Err(refusal),
+            answer => Ok(answer.is_ok()),
+        }
     }
 
     /// Answers a [`Rejoin`]. A host's name may have moved with its folder, so the node that asks

@@ -194,7 +194,7 @@ impl LocalNode {
                 // The node is now as one that has just started, and takes no work.
                 self.directives.send_replace(None);
                 *self.contact.lock() = None;
-                self.wait_while_held().await;
+                self.wait_while_held().await?;
             }
         };
         let refusal = tokio::select! {
@@ -203,6 +203,7 @@ impl LocalNode {
             refusal = self.yield_to_founder() => refusal,
             Err::<(), Error>(refusal) = run => refusal,
         };
+        let refusal = self.link.remember_twin(refusal).await;
         self.link.report(refusal.clone());
         self.refusal.set(refusal).ok();
     }
@@ -222,16 +223,21 @@ impl LocalNode {
         }
     }
 
-    async fn register(&self) -> Result<u64> {
+    /// Begins an attempt to register.
+    fn new_registration(&self) -> change::Register {
         let link = &self.link;
         let attempt = link.platform.host.random();
         link.attempt.store(attempt, Relaxed);
+        let (rack, retention) = (link.config.rack.clone(), Some(link.config.retention));
+        let mounts = link.config.mounts.clone();
+        let info = NodeInfo { rack, release: RELEASE.into(), retention, mounts };
+        change::Register { peer: link.me.clone(), attempt, copies: link.config.copies, info }
+    }
+
+    async fn register(&self) -> Result<u64> {
+        let registration = self.new_registration();
         loop {
-            let (peer, copies) = (link.me.clone(), link.config.copies);
-            let (rack, retention) = (link.config.rack.clone(), Some(link.config.retention));
-            let mounts = link.config.mounts.clone();
-            let info = NodeInfo { rack, release: RELEASE.into(), retention, mounts };
-            match link.write(change::Register { peer, attempt, copies, info }).await {
+            match self.link.write(registration.clone()).await {
                 Err(error) if error.kind == ErrorKind::Unavailable => {}
                 answer => return answer,
             }

@@ -220,6 +220,7 @@ impl LocalNode {
             }
             RecoveryRequest::Propose(call) => reply(&call, link.propose(call.branch)?),
             RecoveryRequest::Rejoin(call) => reply(&call, self.lets_rejoin(&call).await),
+            RecoveryRequest::Enrol(call) => reply(&call, self.enrol(&call).await),
             RecoveryRequest::Probe(call) => {
                 let addresses = call.voters.iter().map(|voter| voter.addr.clone()).collect();
                 let greeters = link.greet_all(addresses).await.into_iter().map(|it| it.from);

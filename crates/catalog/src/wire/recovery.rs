@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use halocline_core::{NodeId, Peer};
+use halocline_core::{NodeId, Peer, Result};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::Report;
@@ -11,7 +11,7 @@ use crate::{
     Salvage,
     lineage::{Branch, Hold, Lineage, Standing},
     raft::Position,
-    state::Mark,
+    state::{Mark, change::Register},
 };
 
 /// One of the requests of a recovery.
@@ -51,6 +51,7 @@ calls! {
     SealedMembers -> Option<Vec<Peer>>,
     Propose -> u64,
     Rejoin -> bool,
+    Enrol -> Result<bool>,
 }
 
 /// Asks a node to describe itself and its log.
@@ -88,6 +89,11 @@ pub(crate) struct Rejoin {
     pub node: Peer,
     pub seal: u64,
 }
+
+/// A node whose folder is a copy asks another to register it. The reply is whether a leader has done
+/// so, or else that leader's refusal.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Enrol(pub Register);
 
 /// Asks a voter what a recovery from its log would keep.
 #[derive(Serialize, Deserialize)]

@@ -22,7 +22,7 @@ use crate::{
     config::Cluster,
     lineage::{Branch, Hold, Lineage, Standing},
     raft::{Entry, Membership, Meta, Position, Types, Vote},
-    state::{Applied, State},
+    state::{Applied, State, change::Register},
     tests::fixtures::user,
     wire::{
         Envelope, Greeting, Heartbeat, HeartbeatReply, Leader, LeaderRequest, Message, Recipient,
@@ -31,8 +31,8 @@ use crate::{
             Query, Read, {self},
         },
         recovery::{
-            Assess, Compare, Fence, Finding, Inspect, Probe, Propose, Rebuild, RecoveryRequest,
-            Rejoin, SealedMembers,
+            Assess, Compare, Enrol, Fence, Finding, Inspect, Probe, Propose, Rebuild,
+            RecoveryRequest, Rejoin, SealedMembers,
         },
     },
 };
@@ -187,6 +187,7 @@ fn recovery_requests() -> Vec<RecoveryRequest> {
         SealedMembers { seal: 4 }.into(),
         Propose { branch: 8 }.into(),
         Rejoin { node: peer(1), seal: 4 }.into(),
+        Enrol(Register { peer: peer(1), attempt: 5, copies: 3, info: <_>::default() }).into(),
         Probe { voters: [peer(1)].into() }.into(),
         Rebuild {
             lineage: <_>::default(),

@@ -470,6 +470,48 @@ async fn a_twin_that_keeps_the_advertised_address_is_refused() {
     rig.healthy().await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_twin_that_has_been_refused_helps_no_minority_elect_a_leader() {
+    for (is_copy, keeps_address) in [(true, false), (true, true), (false, false), (false, true)] {
+        let (mut rig, _) = Rig::with_spares(63, 1).await;
+        sleep(seconds(3)).await;
+        let ranks = rig.by_rank().await;
+        let (original, rack) = (ranks[1], [ranks[3], ranks[4], 5]);
+        let twin = rig.machines[5].clone();
+        twin.drive().roll_back(rig.machines[original].drive().snapshot());
+        if is_copy {
+            rig.leave(5, Notice::Copied);
+        }
+        let advertise = rig.machines[if keeps_address { original } else { 5 }].addr().into();
+        let config = crate::Config { advertise, ..rig.config.clone() };
+        let start = async || {
+            let node = crate::Catalog::start(twin.boot(), config.clone()).await?;
+            twin.serve(Arc::new(node.clone()));
+            Result::Ok(node)
+        };
+        let refusal = match start().await {
+            Ok(node) => timeout(seconds(60), node.refused()).await.unwrap(),
+            Err(refusal) => refusal,
+        };
+        assert_eq!(refusal.kind, Conflict, "{refusal}");
+        twin.power_cut();
+
+        rig.isolate(&rack);
+        let node = start().await.unwrap();
+        sleep(seconds(40)).await;
+        let leads = node.leads() || rack[..2].iter().any(|&at| rig.node(at).leads());
+        assert!(!leads, "copy: {is_copy}, same address: {keeps_address}");
+
+        // It may still take the original's place.
+        rig.crash(original);
+        rig.net.heal();
+        if !keeps_address {
+            let has_joined = async || node.directives().borrow().as_ref().map(drop);
+            crate::tests::rig::until("it has joined", has_joined).await;
+        }
+    }
+}
+
 /// A real node's calls to the address that it advertises never leave it.
 struct Loopback {
     network: Arc<dyn Network>,
