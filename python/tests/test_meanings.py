@@ -304,6 +304,25 @@ def test_a_date_plus_a_duration_is_a_date(client: halocline.Client) -> None:
         assert xr.decode_cf(valid.compute().to_dataset(name="v")).v == np.datetime64("2020-01-05")
 
 
+def test_plain_hours_are_not_added_as_days(client: halocline.Client) -> None:
+    def stored(value: float, units: str) -> Any:
+        return client.put(fresh(), xr.DataArray([value], dims="run")).assign_attrs(units=units)
+
+    date, hours = stored(1, "days since 2000-01-01"), stored(12, "hours")
+    for wrong in date + hours, hours + date, date - hours, (date - date) + hours:
+        with pytest.raises(halocline.Invalid, match="count time differently"):
+            wrong.compute()
+    for lead in (
+        hours / 24,
+        hours * (1 / 24),
+        hours // 24 + 0.5,
+        stored(0.5, "day"),
+        stored(0.5, "1"),
+    ):
+        assert (date + lead).values == 1.5
+    assert (hours + stored(1, "days")).values == 13
+
+
 def test_any_multiple_of_hours_is_in_hours(client: halocline.Client) -> None:
     date = last(client, pd.date_range("2020", periods=2))
     lead = last(client, pd.to_timedelta([6, 36], "h"))

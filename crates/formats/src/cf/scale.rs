@@ -129,9 +129,22 @@ impl Scale {
     /// Refuses to add durations to dates that have another unit.
     pub fn check_same_step(&self, other: &Self) -> Result<()> {
         let are_times = [self, other].iter().all(|it| it.sense() > Sense::Quantity || it.is_span());
-        let step =
-            |it: &Self| it.step().or_else(|| Some(TimeUnits::elapsed(it.span.as_ref()?)?.step));
-        self.ensure_agrees(!are_times || step(self) == step(other), "time", other)
+        self.ensure_agrees(!are_times || self.counted() == other.counted(), "time", other)
+    }
+
+    /// As [`Self::step`], and also for differences of dates.
+    fn counted(&self) -> Option<i128> {
+        self.step().or_else(|| Some(TimeUnits::elapsed(self.span.as_ref()?)?.step))
+    }
+
+    /// Refuses to add to these times a quantity in another unit of time, such as plain `hours`.
+    pub fn check_added(&self, other: &Self) -> Result<()> {
+        let theirs = text(&other.ticks.attrs, "units").and_then(TimeUnits::elapsed);
+        self.ensure_agrees(
+            self.counted().zip(theirs).is_none_or(|(a, b)| a == b.step),
+            "time",
+            other,
+        )
     }
 
     fn ensure_agrees(&self, agrees: bool, what: &str, other: &Self) -> Result<()> {

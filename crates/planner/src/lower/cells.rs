@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use halocline_core::{Binary, DType, Function, Operand, Result, ensure};
+use halocline_core::{Action, Binary, DType, Function, Operand, Result, ensure};
 use halocline_formats::{Scale, Sense};
 
 use super::{
@@ -14,6 +14,7 @@ use super::{
     functions::{BinaryOp, compares},
 };
 use crate::{
+    graph::Id,
     labels::Described,
     types::{self, Weak},
     value::Value,
@@ -22,6 +23,12 @@ use crate::{
 impl Lowering<'_> {
     pub(super) fn binary(&mut self, input: Value, op: BinaryOp, with: &Binary) -> Result<Value> {
         let argument = self.argument(&with.other)?;
+        if matches!(op.function, Function::Add | Function::Subtract)
+            && let Some(array) = argument.array()
+        {
+            self.check_added(&input, array)?;
+            self.check_added(array, &input)?;
+        }
         let (rank, own_labels) = (input.dims().len(), input.labels.clone());
         let (mut value, other) = self.meet(input, &argument, with.by.as_deref())?;
         let own = Term::Cells(value.operator);
@@ -78,6 +85,20 @@ impl Lowering<'_> {
             value.labels.drop_units();
         }
         Ok(value.with(&self.graph, operator))
+    }
+
+    /// A quantity keeps its `units` when it is scaled, so they then no longer say what it counts.
+    fn check_added(&self, times: &Value, added: &Value) -> Result<()> {
+        let scales = |&id: &Id| match &self.graph.operators[id].action {
+            Action::Map(map) => match map.function {
+                Function::Named { name, .. } => &*name == "floor_divide",
+                function => matches!(function, Function::Multiply | Function::Divide),
+            },
+            _ => false,
+        };
+        let is_scaled = || self.graph.elementwise_below(added.operator).iter().any(scales);
+        let checked = times.labels.scale().check_added(&added.labels.scale());
+        checked.or_else(|cause| if is_scaled() { Ok(()) } else { Err(cause) })
     }
 
     pub(super) fn unary(&mut self, mut value: Value, function: Function) -> Result<Value> {
