@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
+import pytest
 import xarray as xr
 
 import halocline
@@ -42,6 +43,22 @@ def test_a_reduction_over_many_bricks_stays_within_the_memory_limit(tmp_path: Pa
         highest = source.max("time").submit("b").result(timeout=600)
         assert peak_mib(cluster) <= 128 + 100
         np.testing.assert_array_equal(highest.read(), np.fmax.reduce(source.read()))
+
+
+@pytest.mark.parametrize("is_scan", [False, True])
+def test_a_total_along_an_outer_product_stays_within_the_memory_limit(
+    tmp_path: Path, is_scan: bool
+) -> None:
+    with started(tmp_path / "cluster", "--threads", 1, "--memory", "64MiB") as cluster:
+        client = halocline.connect(cluster.dir)
+        cells = np.random.default_rng(0).integers(0, 10, (128, 64, 64), "u1")
+        factors = np.arange(4096).astype("u1") % 10
+        a = client.put("a", cells, dims=["time", "y", "x"], chunks=[8, 16, 16])
+        product = a * client.put("k", factors, dims=["k"], chunks=[16])
+        plan = product.cumsum("k").isel(k=-1) if is_scan else product.sum("k")
+        total = plan.submit("b").result(timeout=600)
+        assert peak_mib(cluster) <= 64 + 100
+        np.testing.assert_array_equal(total.read(), cells * np.uint64(factors.sum()))
 
 
 def test_a_reduction_over_one_long_chunk_stays_within_the_memory_limit(tmp_path: Path) -> None:

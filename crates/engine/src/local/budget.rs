@@ -194,6 +194,8 @@ pub struct Memory {
     pub rebuilds: Budget,
     /// Totals, carries and rims that others may ask for again.
     pub memo_bytes: u64,
+    /// What the totals of one tree's columns take on their way up. They are reserved as inputs.
+    pub totals_bytes: u64,
     /// Stored tiles that have been read, or taken from another voter, before their pass has room for them.
     pub read_early: Budget,
     pub taken_early: Budget,
@@ -216,6 +218,7 @@ impl Memory {
             windows: Budget::new(sixteenths(2)),
             rebuilds: Budget::new(sixteenths(2)),
             memo_bytes: bytes / 16 * 3,
+            totals_bytes: sixteenths(1),
             read_early: Budget::new(sixteenths(1) / 2),
             taken_early: Budget::new(sixteenths(1)),
             bytes,

@@ -2,35 +2,40 @@
 
 use halocline_core::{Action, BrickId, Operator};
 
-use super::{portions, tables::Tables};
+use super::{
+    breadth::{Breadth, CARRY_CELL_BYTES},
+    tables::Tables,
+};
 use crate::worker::plan::FormulaPlan;
 
 /// About what a schedule holds for each tile of each operator.
 const STEP_BYTES: u64 = 160;
-/// About what a carry holds for each cell of a brick's cross-section.
-const CARRY_CELL_BYTES: u64 = 8;
 
-/// The bytes for a pass that makes the operators `goals`.
-pub fn input_bytes(plan: &FormulaPlan, tables: &Tables, brick: BrickId, goals: &[usize]) -> u64 {
+/// The bytes for a pass that makes the operators `goals`, on a node that has `totals_bytes` for each tree.
+pub fn input_bytes(
+    plan: &FormulaPlan,
+    tables: &Tables,
+    totals_bytes: u64,
+    brick: BrickId,
+    goals: &[usize],
+) -> u64 {
     let bytes = |operator: usize| {
         let Operator { action, dtype, domain, .. } = plan.operator(operator);
         let cells = plan.cells_made(operator, brick).ok()?;
+        let totals = || Some(Breadth::of(plan, operator, brick).ok()?.reservation(totals_bytes));
         let supplied = match action {
             Action::Read(_) | Action::Map(_) | Action::Lines(_) | Action::Blocks(_) => 0,
             Action::Gather(gather) => tables.cells_in_memory(gather, &cells) * dtype.size() as u64,
             Action::Scan(scan) => {
                 // A piece of a chunk needs a seed as well as a carry.
                 let partials = plan.layout().cuts[scan.axis].pieces().min(2);
-                cells.cells() / cells.len(scan.axis) * partials * CARRY_CELL_BYTES
+                cells.cells() / cells.len(scan.axis) * partials * CARRY_CELL_BYTES + totals()?
             }
             Action::Stencil(stencil) => {
                 let margin = stencil.window(domain, &cells).outer.cells() - cells.cells();
                 margin * plan.formula().input_of(operator).dtype.size() as u64
             }
-            Action::Reduce(reduce) => {
-                cells.cells() * dtype.size() as u64
-                    + portions::in_flight(plan, operator, reduce, &cells).1
-            }
+            Action::Reduce(_) => cells.cells() * dtype.size() as u64 + totals()?,
         };
         Some(supplied + plan.layout().tiling(&cells).positions().cells() * STEP_BYTES)
     };

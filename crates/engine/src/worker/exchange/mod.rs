@@ -19,6 +19,7 @@
 
 mod answers;
 mod boundary;
+mod breadth;
 mod checkpoints;
 mod estimate;
 mod failures;
@@ -226,7 +227,9 @@ impl Exchange {
     /// About the memory that the inputs of a pass take, with its schedule.
     pub async fn input_bytes(&self, brick: BrickId, goals: &[usize]) -> u64 {
         let (plan, tables, goals) = (self.plan.clone(), self.tables.clone(), goals.to_vec());
-        self.tables.search(move || estimate::input_bytes(&plan, &tables, brick, &goals)).await
+        let totals = self.context.local.memory.totals_bytes;
+        let estimate = move || estimate::input_bytes(&plan, &tables, totals, brick, &goals);
+        self.tables.search(estimate).await
     }
 
     /// Waits for room for the inputs of one summary.

@@ -13,7 +13,7 @@ use halocline_core::{Layout, Reduce, Region, Result, error};
 use halocline_kernels::{Reducer, Tally};
 use halocline_pass::Pass;
 
-use super::partials;
+use super::{breadth::LEAST_LEAVES, partials};
 use crate::{
     wire::{Partial, Portion},
     worker::plan::FormulaPlan,
@@ -28,12 +28,8 @@ const PORTION_TILES: u64 = 4;
 /// A brick asks for this many portions at once, or fewer if their totals would pass these bytes.
 const PORTIONS_AT_ONCE: u64 = 8;
 const TOTALS_BYTES: u64 = 32 << 20;
-/// The totals that one portion is taken to hold at once, at most: those of a block of the tree.
-const TOTALS_A_PORTION: u64 = 8;
 
-/// How many of a brick's portions are under way at once, and the memory that their totals then take.
-///
-/// The totals lie on the nodes of the whole column, but those nodes' bricks ask as much of this one.
+/// How many of a brick's portions are under way at once, and the bytes of their totals in one leaf.
 pub fn in_flight(
     plan: &FormulaPlan,
     operator: usize,
@@ -43,10 +39,11 @@ pub fn in_flight(
     let (layout, reads) = (plan.layout(), plan.operator(operator).reads());
     let portions = divide(layout, reduce.axis, cells.0[reduce.axis].start, cells);
     let results = portions.iter().map(|(_, boxes)| boxes.iter().map(Region::cells).sum());
-    let totals = layout.positions(&reads).len(reduce.axis).min(TOTALS_A_PORTION);
+    let totals = layout.positions(&reads).len(reduce.axis).min(LEAST_LEAVES);
     let size = partials::reducer(plan, operator, reduce).total_size().max(1);
-    let each = results.fold(1, u64::max) * size * totals;
-    let count = (TOTALS_BYTES / each).clamp(1, PORTIONS_AT_ONCE.min(portions.len() as u64));
+    let each = results.fold(1, u64::max) * size;
+    let count =
+        (TOTALS_BYTES / (each * totals)).clamp(1, PORTIONS_AT_ONCE.min(portions.len() as u64));
     (count as usize, count * each)
 }
 

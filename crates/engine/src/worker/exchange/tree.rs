@@ -11,7 +11,14 @@ use futures::future::{BoxFuture, Either::Left, OptionFuture, join, select};
 use halocline_core::{Action, BrickId, Column, Counter, Digest, Peer, Result, Subtree, error};
 use halocline_platform::Account;
 
-use super::{Exchange, partials, reductions::ReduceOperator, scans::ScanOperator, terms};
+use super::{
+    Exchange,
+    breadth::{Breadth, LEAST_LEAVES},
+    partials,
+    reductions::ReduceOperator,
+    scans::ScanOperator,
+    terms,
+};
 use crate::{
     crosscheck::{Claim, Role},
     timeouts,
@@ -309,6 +316,31 @@ impl<'a> ColumnTree<'a> {
         self.check(term, role, making).await
     }
 
+    /// Whether a term's `later` operand is asked for only once the earlier has come, to save memory.
+    fn asks_in_turn(&self, term: Term, later: Term) -> Result<bool> {
+        let (Exchange { context, plan, .. }, operator) = (&**self.exchange, self.tree.operator);
+        let is_large = self.reduction().is_some_and(|reduction| reduction.has_large_totals());
+        if terms::is_wide(term, plan.layout().shard_count())
+            || is_large && terms::spans_blocks(term)
+        {
+            return Ok(true);
+        }
+        let Term::Total(later) = later else { return Ok(false) };
+        // A scan's output asks for its bricks' totals as it comes to them, which sets their pace.
+        let is_paced = || {
+            let last = self.column.last_brick(later);
+            self.reduction().is_none() && plan.confirmed_column(operator, last).is_some()
+        };
+        if later.level < LEAST_LEAVES.ilog2() || self.tree.portion == Portion::Hash || is_paced() {
+            return Ok(false);
+        }
+        // As many nodes hold each total as vote on its sum with its sibling.
+        let (nodes, copies) = (context.routes.nodes().len() as u64, context.local.catalog.copies());
+        let bytes = context.local.memory.totals_bytes * nodes / u64::from(copies);
+        let breadth = Breadth::of(plan, operator, self.tree.column)?;
+        Ok(later.level >= breadth.leaves_at_once(bytes).ilog2())
+    }
+
     async fn make_inner(&self, term: Term, role: Role) -> Result<Partial> {
         let asker =
             Asker::Block { top: terms::block(term).expect("only a leaf is in no block"), role };
@@ -329,11 +361,8 @@ impl<'a> ColumnTree<'a> {
             _ => {}
         }
         let operands = terms::operands(&self.column, term);
-        let is_large = self.reduction().is_some_and(|reduction| reduction.has_large_totals());
-        let is_wide = terms::is_wide(term, self.exchange.plan.layout().shard_count());
         let both = match operands {
-            // Each total is held until its sibling has come, so large ones are made a block at a time.
-            [Some(earlier), Some(later)] if is_wide || is_large && terms::spans_blocks(term) => {
+            [Some(earlier), Some(later)] if self.asks_in_turn(term, later)? => {
                 [Some(self.ask(earlier, asker).await?), Some(self.ask(later, asker).await?)]
             }
             _ => self.ask_both(operands, asker).await?,
