@@ -13,3 +13,5 @@
 **Tests.** `test_an_array_knows_the_files_that_were_appended`, and `test_an_append_that_has_ended_is_repeated_only_on_purpose`, which had required the second repeat to be taken, and now requires a copy for that. `test_the_same_import_after_a_crash_appends_once` had required that too, and now checks the refusal first. The three tests of waiters, which append one file several times on purpose, give `key="none"`. `test_a_bare_zarr_array_is_appended_by_position` checks that the record does not count as a label.
 
 **Cost.** A program that appends one unchanged file twice on purpose, as 0.4.0 allowed, needs `--key none` once. Such an array's labels grow by 16 bytes a file, up to 1 MiB. A write to an existing array resolves each file's folder once. Not timed.
+
+**Later.** The tester of this fix showed three ways past it. A `chmod` or a new link changed the file's state, so the mark now leaves out the time of change, for which a Zarr array's files are listed a second time. An archive that was made from a pattern remembers `none`, so only a `none` in the append itself now lets a file repeat. A job in place dropped the record, and also that of dates, as the tester of clients had shown. It keeps both unless it changes the shape, since steps that were cut off may be appended again (`test_a_job_in_place_keeps_the_dates_on_record_unless_it_cuts_steps`).

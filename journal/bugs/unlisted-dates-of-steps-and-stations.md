@@ -15,3 +15,5 @@ The test of that showed that a series dropped its first file's record, with the 
 **Tests.** In `test_told_apart.py`: `test_steps_are_taken_once_beside_the_dates_of_stations`, `test_new_stations_need_the_dates_of_the_steps`, `test_the_dates_of_new_stations_may_lie_among_the_others` and `test_a_series_knows_the_unlisted_dates_of_all_its_files`.
 
 **Cost.** New stations that share a day with stored ones need `--key none` once. Unlisted dates that are called time and change each night, such as a forecast's, need `--assume-same`. A late step whose dates are not called time is taken if its day is new. Past 32,768 days, only spans are kept.
+
+**Later.** The tester of this fix found three regressions. Text in an unknown codec failed the import of another variable, and is now passed over where dates are only noted. The same dates in float32 and float64 were refused, so the record also has their sum, which is compared within the rounding if either is float32. A region with corrected dates left the old hash, and now replaces it if it covers the dimension. After a smaller one, the next station needs `--assume-same`, since a hash cannot be patched. See `test_unreadable_text_stops_no_other_variable` and `test_unlisted_dates_may_be_rounded_or_corrected`.

@@ -9,6 +9,7 @@ from typing import Any
 
 import h5py
 import netCDF4
+import numcodecs
 import numpy as np
 import pytest
 import xarray as xr
@@ -523,3 +524,44 @@ def test_a_series_knows_the_unlisted_dates_of_all_its_files(site: Importer) -> N
     append = ["--variable=sst", "--append-dim=site"]
     assert "other dates" in site.refusal(wrong, *append, name=name)
     site.cluster.run("import", right, name, *append)
+
+
+def test_a_job_in_place_keeps_the_dates_on_record_unless_it_cuts_steps(site: Importer) -> None:
+    client = site.client
+    client.put(name := fresh(), day(0).sst.drop_vars("time"))
+    client.put(name, day(1).sst, append_dim="time")
+    client[name].ffill("time").submit(name, overwrite=True).result()
+    with pytest.raises(halocline.Invalid, match="already has"):
+        client.put(name, day(1).sst, append_dim="time")
+    client[name].isel(time=slice(0, 1)).submit(name, overwrite=True).result()
+    assert client.put(name, day(1).sst, append_dim="time").shape == (2, 2)
+
+
+def test_unlisted_dates_may_be_rounded_or_corrected(site: Importer) -> None:
+    def part(built: str, dtype: str, start: int = 1) -> xr.Dataset:
+        dates = january(start) + np.arange(1, 30) * np.timedelta64(20, "m")
+        file = stations(("site", "obs"), [built], date=dates)
+        file.date.encoding.update(units="days since 2020-01-01", dtype=dtype)
+        return file
+
+    first, same, later = saved(site, part("2010", "f4"), part("2011", "f8"), part("2012", "f4", 2))
+    append = ["--variable=sst", "--append-dim=site"]
+    name = site.load(first, "--variable=sst").name
+    assert "other dates" in site.refusal(later, *append, name=name)
+    site.cluster.run("import", same, name, *append)
+
+    name = site.load(first, "--variable=sst").name
+    (corrected,) = saved(site, part("2010", "f8", 2))
+    site.cluster.run("import", corrected, name, "--variable=sst", "--region=obs=0:29")
+    assert "other dates" in site.refusal(same, *append, name=name)
+    site.cluster.run("import", later, name, *append)
+
+
+def test_unreadable_text_stops_no_other_variable(site: Importer) -> None:
+    file = xr.Dataset(
+        {"sst": (("obs", "site"), [[1.0]]), "label": ("site", np.array(["ab"], object))},
+        {"juld": ("obs", january(1))},
+    )
+    lzma = {"label": {"compressors": numcodecs.LZMA()}}
+    file.to_zarr(store := site.path(), zarr_format=2, encoding=lzma)
+    assert site.load(store, "--variable=sst").shape == (1, 1)

@@ -435,6 +435,14 @@ def test_an_array_knows_the_files_that_were_appended(
         assert "cells of this file" in done.stderr
     site.run("import", third, name, "--append-dim=obs")
     site.run("import", first, name, "--append-dim=obs", "--key=none")
+    for path in [second, *second.rglob("*")]:
+        path.chmod(0o700)
+    for job in client[name].clip(-9), client.latest(name) * 1:
+        job.submit(name, overwrite=True).result()
+        with pytest.raises(Invalid, match="cells of this file"):
+            client.import_files(name, second.as_uri(), append_dim="obs").result()
+    client[name][:-1].submit(name, overwrite=True).result()
+    client.import_files(name, first.as_uri(), append_dim="obs").result()
     assert client[name].read().tolist() == [-1, 1, 1, 2, 2, 1, 1]
 
 

@@ -96,7 +96,7 @@ pub fn plan_while(
     let (formulas, asked) = stages::write(graph, &result, sources, copies)?;
     let is_shared = match sources.get(grid) {
         Some(source) if has_labels && result.schema.dims == source.schema.dims => {
-            (replaced.is_empty() || kept == records(source, true))
+            (replaced.is_empty() || kept == records(source, Some(&source.schema)))
                 && result.labels.is(&labels::Described::stored(source, &result.schema)?)
         }
         _ => !has_labels,
@@ -123,7 +123,7 @@ fn guards(source: &Source, steps: &[Step], output: &Value) -> Result<Attrs> {
             && output.len(dim)? == source.schema.region.len(axis)
             && labels::Described::stored(source, &source.schema)?.agrees_along(dim, &output.labels);
     }
-    let mut records = records(source, is_in_place);
+    let mut records = records(source, is_in_place.then_some(&output.schema));
     let keys = Keys::read(&records).0.into_iter().map(|key| under_new_names(key, steps, output));
     Keys(keys.collect()).write(&mut records);
     Ok(records)
@@ -146,13 +146,14 @@ fn under_new_names(old: (String, Key), steps: &[Step], output: &Value) -> (Strin
     if !fits(&old) && fits(&new) { new } else { old }
 }
 
-/// A source's keys, and perhaps its grid mapping.
-fn records(source: &Source, with_mapping: bool) -> Attrs {
+/// A source's keys, and what else holds for an output that lies `in_place` of it.
+fn records(source: &Source, in_place: Option<&Schema>) -> Attrs {
     let mut records = Attrs::new();
-    let Some((labels, _)) = &source.labels else { return records };
+    let Some((labels, whole)) = &source.labels else { return records };
     Keys::read(&labels.attrs).write(&mut records);
-    if with_mapping {
-        LaterMeanings::read(&labels.attrs).only_mappings().write(&mut records);
+    if let Some(output) = in_place {
+        let keeps_shape = output.region.shape() == whole.shape();
+        LaterMeanings::read(&labels.attrs).after_job(keeps_shape).write(&mut records);
     }
     records
 }

@@ -60,7 +60,8 @@ pub fn records(version: &Version, stored: &Labels) -> Result<Attrs> {
     }
     // But one that replaces a source takes the same appends, so it keeps what guards them.
     let (mut keys, mut records) = (Keys::read(&stored.attrs), Attrs::new());
-    LaterMeanings::read(&stored.attrs).only_mappings().write(&mut records);
+    let keeps_shape = version.schema.region.shape() == version.labels.region.shape();
+    LaterMeanings::read(&stored.attrs).after_job(keeps_shape).write(&mut records);
     let coords = stored.coords.iter().map(|it| (it.name.clone(), it.dims.clone())).collect();
     keys.0.retain(|dim, key| {
         key.is_given && version.schema.axis(dim).is_ok() && key.is_among(dim, &coords)
@@ -248,10 +249,16 @@ impl Addition {
             let (mut later_now, mut keys) = (has.later_meanings(new), Keys::read(records));
             let (schema, mut labels, written) = match &append_dim {
                 Some(dim) => {
+                    // A series without labels needs `none`, so a remembered one asks for no repeat.
+                    let may_repeat = key.is_some();
                     let key = key.or_else(|| keys.0.remove(dim));
                     let appended = has.append(new, dim, key, assume_same);
                     let Appended { schema, mut labels, written, key } =
                         appended.map_err(|cause| refuse("append to", cause))?;
+                    if key.as_ref().is_none_or(|it| it.labels.is_empty()) {
+                        let noted = later_now.note_files(&sent_later, dim, may_repeat);
+                        noted.map_err(|cause| refuse("append to", cause))?;
+                    }
                     keys.0.extend(key.map(|key| (dim.clone(), key)));
                     later_now.note_append(has, new, dim, &labels.coords);
                     let extended =
@@ -267,6 +274,7 @@ impl Addition {
                     let given = indices.into_iter().map(|(dim, [start, stop])| (dim, start..stop));
                     let written = has.region(new, &given.collect(), &keys);
                     let written = written.map_err(|cause| refuse("write to", cause))?;
+                    later_now.note_region(&sent_later);
                     // It shares the stored labels, unless their hidden records would be wrong.
                     let is_shared = later_now == later
                         && keys == Keys::read(records)

@@ -137,6 +137,11 @@ impl Rounding {
         spans(&without_gaps(part).ok()?, like).ok()?.into_iter().filter_map(one).reduce(Self::and)
     }
 
+    /// The most milliseconds by which one time was moved.
+    pub fn millis(self) -> u64 {
+        self.error.div_ceil(1_000_000)
+    }
+
     /// One that covers both.
     pub fn and(self, other: Self) -> Self {
         let (first, last) = (self.first.min(other.first), self.last.max(other.last));

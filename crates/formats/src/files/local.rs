@@ -64,6 +64,7 @@ pub struct LocalFile {
     /// Its inode, if every machine gives it the same one.
     number: Option<u64>,
     stamp: Stamp,
+    modified: [i64; 2],
 }
 
 impl LocalFile {
@@ -73,7 +74,8 @@ impl LocalFile {
         // Each mount of a FUSE file system may number the files in its own way.
         let is_fuse = u64::try_from(rustix::fs::fstatfs(&file)?.f_type) == Ok(FUSE);
         let number = (!is_fuse).then(|| metadata.ino());
-        Ok(Self { file, size: metadata.len(), number, stamp: stamp(&metadata, number) })
+        let modified = [metadata.mtime(), metadata.mtime_nsec()];
+        Ok(Self { file, size: metadata.len(), number, stamp: stamp(&metadata, number), modified })
     }
 }
 
@@ -91,6 +93,10 @@ impl Blob for LocalFile {
 
     fn stamp(&self) -> Stamp {
         self.stamp
+    }
+
+    fn lasting_stamp(&self) -> Stamp {
+        Digest::of_value(&(self.number, self.size, self.modified)).number() as u64
     }
 
     fn flush(&self) {

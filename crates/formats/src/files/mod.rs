@@ -102,6 +102,12 @@ pub trait Blob: Send + Sync {
     /// Its state when it was opened.
     fn stamp(&self) -> Stamp;
 
+    /// The same, but for what changes no bytes: its permissions, owner and links. A writer can hide
+    /// from this, so it may only be a reason to refuse a file.
+    fn lasting_stamp(&self) -> Stamp {
+        self.stamp()
+    }
+
     /// Whether it is in the state for which opening it, or [a walk](Files::walk), gave this stamp.
     fn has_stamp(&self, stamp: Stamp) -> io::Result<bool> {
         Ok(self.stamp() == stamp)

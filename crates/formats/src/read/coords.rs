@@ -70,7 +70,7 @@ fn unlisted_clocks(dataset: &Dataset, of: &Variable, coords: &[Coord]) -> Result
     let mut sides = Vec::from_iter(of.dims.iter().zip(&of.shape));
     sides.sort_by_key(|(dim, _)| !is_called_time(dim));
     for &(dim, &len) in &sides {
-        let found = dates_along(dataset, of, coords, (dim, len), &cf::has_dates)?;
+        let found = dates_along(dataset, of, coords, (dim, len), &cf::has_dates, false)?;
         if !found.is_empty() {
             return Ok(found);
         }
@@ -82,7 +82,7 @@ fn unlisted_clocks(dataset: &Dataset, of: &Variable, coords: &[Coord]) -> Result
     };
     let steps = sides.first().filter(|(dim, _)| !is_labelled(dim));
     steps.map_or(Ok(Vec::new()), |&(dim, &len)| {
-        dates_along(dataset, of, coords, (dim, len), &are_unsure)
+        dates_along(dataset, of, coords, (dim, len), &are_unsure, false)
     })
 }
 
@@ -108,9 +108,9 @@ fn note_further_dates(
         if cf::index(coords, dim).is_some() || !cf::clocks(coords, dim).is_empty() {
             continue;
         }
-        let mut dates = dates_along(dataset, of, coords, (dim, len), &cf::has_dates)?;
+        let mut dates = dates_along(dataset, of, coords, (dim, len), &cf::has_dates, true)?;
         if dates.is_empty() {
-            dates = dates_along(dataset, of, coords, (dim, len), &are_unsure)?;
+            dates = dates_along(dataset, of, coords, (dim, len), &are_unsure, true)?;
         }
         // Only their names tell the dates of steps from those of stations.
         let is_named = dates.iter().any(cf::is_called_time);
@@ -132,12 +132,14 @@ fn are_unsure(dates: &Coord) -> bool {
 }
 
 /// The other variables of a group that hold dates along just one dimension, as far as there is room.
+/// Where they are `only_noted`, one that is damaged or in an unknown codec is passed over.
 fn dates_along(
     dataset: &Dataset,
     of: &Variable,
     coords: &[Coord],
     (dim, len): (&str, u64),
     are_dates: &dyn Fn(&Coord) -> bool,
+    only_noted: bool,
 ) -> Result<Vec<Coord>> {
     let mut free = room::COORD_BYTES.saturating_sub(coords.iter().map(room::bytes).sum());
     let mut clocks = Vec::new();
@@ -156,6 +158,7 @@ fn dates_along(
         let (clock, _) = match read(dataset, other, Ranges::Ignore) {
             // What cannot be decoded is no reason to refuse another variable.
             Err(cause) if cause.kind == ErrorKind::Invalid => continue,
+            Err(cause) if cause.kind == ErrorKind::Corrupt && only_noted => continue,
             read => read?,
         };
         if are_dates(&clock) && room::bytes(&clock) <= free {

@@ -35,7 +35,9 @@ mod zarr_gaps;
 mod zarr_metadata;
 
 use std::{
+    collections::BTreeSet,
     fmt::Display,
+    io,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -56,7 +58,7 @@ use self::{
 use crate::{
     LaterMeanings, Meaning,
     cf::{self, Decoded, Decoder, NOT_A_TIME, Ranges, Recount, Scale},
-    files::{Blob, Files, Pinned, Pins, changed, fault},
+    files::{Blob, Files, Pinned, Pins, Stamp, changed, fault},
     grid,
     integrity::records,
     numbers::cells,
@@ -333,8 +335,21 @@ impl Address {
         // The nodes have a URL where a client has a path.
         let names = place.iter().skip_while(|it| *it == "file:" || *it == "/");
         let names = Vec::from_iter(names.map(|it| it.as_encoded_bytes()));
-        let all = (names, &self.variable, self.pins.stamps(), labels);
-        Ok(Digest::of_value(&all).number() as u64)
+        let stamps = self.lasting_stamps(files).map_err(|cause| fault(&cause))?;
+        Ok(Digest::of_value(&(names, &self.variable, stamps, labels)).number() as u64)
+    }
+
+    /// The [`Blob::lasting_stamp`] of each of the variable's files.
+    fn lasting_stamps(&self, files: &dyn Files) -> io::Result<BTreeSet<Stamp>> {
+        if files.is_remote(&self.root) {
+            return Ok(self.pins.stamps());
+        }
+        let stamp = |path: &Path| files.open(path).map(|it| it.map(|file| file.lasting_stamp()));
+        if let Some(only) = stamp(&self.root)? {
+            return Ok([only].into());
+        }
+        let chunks = files.walk(&self.root.join(&self.variable))?;
+        chunks.iter().map(|(path, _)| stamp(path)?.ok_or_else(changed)).collect()
     }
 
     /// A hash that differs whenever the variable's cells might.

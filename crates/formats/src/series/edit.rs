@@ -52,11 +52,15 @@ pub struct Appended {
 }
 
 impl LaterMeanings {
-    /// The part that still guards an array once a job has changed its cells.
+    /// The part that still guards an array once a job has changed its cells. If the job has changed
+    /// its shape too, it may have cut steps that are to be appended again.
     #[must_use]
-    pub fn only_mappings(&self) -> Self {
+    pub fn after_job(&self, keeps_shape: bool) -> Self {
         let (mut kept, none) = (Self::default(), Meaning::default());
         kept.note_variable(self.of_variable(none.clone()).only_mappings(), &none);
+        if keeps_shape {
+            (kept.unkept, kept.sources) = (self.unkept.clone(), self.sources.clone());
+        }
         kept
     }
 }
@@ -259,7 +263,6 @@ impl<'a> Labelled<'a> {
         follow::check(&[self.part(), new.part()], &coords, dim, key.as_ref())?;
         if key.is_none() {
             self.later.unkept.check_dates(&Unkept::of(self, new, dim))?;
-            self.later.sources.check(&new.later.sources, dim)?;
         }
         let mut labels = Labels { attrs, coords };
         room::make_room(&mut labels, dim);

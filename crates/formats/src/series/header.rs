@@ -88,7 +88,7 @@ pub struct Header {
     labels: Digest,
     /// See [`Description::state`].
     state: Digest,
-    /// See [`Address::mark`]. Only a file that is written to an array which exists has one.
+    /// See [`Address::mark`]. It is 0 unless [`Question::marks_files`].
     mark: u64,
 }
 
@@ -199,13 +199,20 @@ impl Question {
         }
         if let Some(dim) = dim {
             labels = coords::join(labels, &headers, dim, self.key.as_ref())?;
-            if self.onto.is_some() {
+            if self.marks_files() {
                 let mut record = LaterMeanings::read(&labels.attrs);
                 record.sources = Sources::of(headers.iter().map(|it| it.mark), dim);
                 record.write(&mut labels.attrs);
             }
         }
         Ok((order::series(headers, dim.as_deref())?, labels))
+    }
+
+    /// Whether the files may be appended to an array that has no key to tell a repeat by.
+    fn marks_files(&self) -> bool {
+        self.onto.is_some()
+            && self.dim.is_some()
+            && self.key.as_ref().is_none_or(|it| it.labels.is_empty())
     }
 
     /// The files that have cells, checked and in order.
@@ -251,7 +258,7 @@ impl Question {
         let unkept = later.unkept.for_joining(self.dim.as_deref().unwrap_or_default());
         let left_out = room::left_out(&labels.attrs).map(Into::into).collect();
         let digest = Digest::of_value(&labels);
-        let mark = if self.onto.is_some() { address.mark(&**files, digest)? } else { 0 };
+        let mark = if self.marks_files() { address.mark(&**files, digest)? } else { 0 };
         let new_axis = match self.dim.as_deref() {
             None => schema.dims.is_empty().then_some(ExportedGrid::SCALAR_AXIS),
             dim => dim

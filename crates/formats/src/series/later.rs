@@ -90,9 +90,21 @@ impl LaterMeanings {
         self.note_rounding(&array.labels.coords, joined);
         self.note_rounding(&new.labels.coords, joined);
         self.unkept.add(Unkept::of(array, new, dim), dim);
-        if cf::index(joined, dim).is_none() && cf::clocks(joined, dim).is_empty() {
-            self.sources.add(&new.later.sources, dim);
+    }
+
+    /// Records the files of an append along `dim`, whose steps no key tells apart. Unless it
+    /// `may_repeat` them, it refuses any that were appended before.
+    pub fn note_files(&mut self, new: &Self, dim: &str, may_repeat: bool) -> Result<()> {
+        if !may_repeat {
+            self.sources.check(&new.sources, dim)?;
         }
+        self.sources.add(&new.sources, dim);
+        Ok(())
+    }
+
+    /// Records what the file of a region says of the steps that it replaces.
+    pub fn note_region(&mut self, new: &Self) {
+        self.unkept.replace_times(&new.unkept);
     }
 
     /// Whether it says nothing of the cells.

@@ -9,7 +9,7 @@ use halocline_core::{Coord, CoordValues, DType, Digest, Result, ensure, limits};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    cf::{self, ASSUME_SAME, NOT_A_TIME, SECOND, Ticks, UnsureDate},
+    cf::{self, ASSUME_SAME, NOT_A_TIME, Rounding, SECOND, Ticks, UnsureDate},
     exact,
     numbers::{cast, cells},
     series::{Labelled, agree},
@@ -48,20 +48,34 @@ pub struct Unkept {
 struct Sequence {
     len: u64,
     hash: u64,
+    /// The sum of their milliseconds, and the most by which float32 can have moved it.
+    sum: i64,
+    slack: u64,
 }
 
 impl Sequence {
     /// Files round a time in their own ways, so only its milliseconds count.
-    fn of(date: Option<Instant>) -> Self {
+    fn of(date: Option<Instant>, slack: u64) -> Self {
         let millis = date
-            .map(|(whole, nanos)| i128::from(whole) * 1000 + i128::from(nanos / 500_000 + 1) / 2);
-        Self { len: 1, hash: Digest::of_value(&millis).number() as u64 }
+            .map(|(whole, nanos)| whole.wrapping_mul(1000).wrapping_add((nanos / 500_000 + 1) / 2));
+        let hash = Digest::of_value(&millis).number() as u64;
+        Self { len: 1, hash, sum: millis.unwrap_or(0), slack }
     }
 
     fn then(self, next: Self) -> Self {
         let shift = 0x9e37_79b9_7f4a_7c15_u64.wrapping_pow(next.len as u32);
-        let hash = self.hash.wrapping_mul(shift).wrapping_add(next.hash);
-        Self { len: self.len.saturating_add(next.len), hash }
+        Self {
+            len: self.len.saturating_add(next.len),
+            hash: self.hash.wrapping_mul(shift).wrapping_add(next.hash),
+            sum: self.sum.wrapping_add(next.sum),
+            slack: self.slack.saturating_add(next.slack),
+        }
+    }
+
+    /// No hash outlasts the rounding of float32, so the sum stands in for it there.
+    fn agrees(self, other: Self) -> bool {
+        let distance = self.sum.wrapping_sub(other.sum).unsigned_abs();
+        self.hash == other.hash || distance < self.slack.saturating_add(other.slack)
     }
 }
 
@@ -70,6 +84,8 @@ struct Reading {
     /// Its entry in a record.
     name: String,
     dates: Vec<Option<Instant>>,
+    /// The most milliseconds by which float32 has moved one.
+    slack: u64,
 }
 
 impl Unkept {
@@ -92,7 +108,7 @@ impl Unkept {
     }
 
     fn of_spans(readings: &[Reading]) -> Self {
-        let span = |Reading { name, dates }: &Reading| {
+        let span = |Reading { name, dates, .. }: &Reading| {
             let dates = dates.iter().flatten().copied();
             Some((name.clone(), [dates.clone().min()?, dates.max()?]))
         };
@@ -103,9 +119,9 @@ impl Unkept {
     pub fn of_unlisted(clocks: &[&Coord], dim: &str, are_steps: bool) -> Self {
         let readings = readings(clocks, dim);
         let mut record = Self::of_spans(&readings);
-        for Reading { name, dates } in readings {
+        for Reading { name, dates, slack } in readings {
             if are_steps {
-                let all = dates.into_iter().map(Sequence::of);
+                let all = dates.into_iter().map(|date| Sequence::of(date, slack));
                 record.times.insert(name, all.fold(Sequence::default(), Sequence::then));
             } else {
                 // An unsure date's rank is a day already.
@@ -137,7 +153,7 @@ impl Unkept {
         for (name, own) in new.times.iter().filter(|it| !lies_along(it.0, dim)) {
             // Some earlier steps may have come without dates.
             ensure!(
-                self.times.get(name).is_none_or(|due| due.len != own.len || due == own),
+                self.times.get(name).is_none_or(|due| due.len != own.len || due.agrees(*own)),
                 Invalid,
                 "it has other dates along {:?}; store it as another array, {ASSUME_SAME}",
                 dim_of(name)
@@ -172,6 +188,16 @@ impl Unkept {
             );
         }
         Ok(())
+    }
+
+    /// Takes the dates of a region that has replaced every step along their dimension.
+    pub fn replace_times(&mut self, region: &Self) {
+        for (name, own) in &region.times {
+            if let Some(due) = self.times.get_mut(name).filter(|due| due.len == own.len) {
+                *due = *own;
+                self.dates.extend(region.dates.get(name).map(|span| (name.clone(), *span)));
+            }
+        }
     }
 
     /// Adds that of a part along `dim`. If the user has vouched for another place, the new one is kept.
@@ -228,9 +254,13 @@ fn readings(clocks: &[&Coord], dim: &str) -> Vec<Reading> {
             all.extend((0..3).map(|way| Reading {
                 name: format!("{name}?{way}"),
                 dates: ranks.iter().map(|it| it.map(|it| it[way])).collect(),
+                slack: 0,
             }));
         } else {
-            all.extend(instants(time).map(|dates| Reading { name, dates }));
+            let is_single = matches!(time.values, CoordValues::Numbers(DType::Float32, _));
+            let rounding = is_single.then(|| Rounding::of(time, time)).flatten();
+            let slack = rounding.map_or(0, |it| it.millis() + 1);
+            all.extend(instants(time).map(|dates| Reading { name, dates, slack }));
         }
     }
     all
