@@ -261,12 +261,11 @@ pub fn with_all_voters(placement: &Placement, catalog: &Catalog) -> Placement {
     placement.shards().filter(|&shard| !Stripe::is_parity(shard)).map(voters).collect()
 }
 
-/// Gives other nodes each shard whose own have all gone, if a stage reads nothing that is stored with its shards.
+/// Gives other nodes each shard whose own have all gone, if a stage [only moves cells](Spec::only_moves_cells).
 pub fn rehome(spec: &mut Spec, catalog: &Catalog, has_gone: impl Fn(NodeId) -> bool) {
     let placement = &spec.placement;
     let is_homeless = |shard| placement.replicas(shard).iter().all(|node| has_gone(node.id));
-    let is_free = spec.reads.is_empty() && spec.stage.formula().is_some();
-    if is_free && placement.shards().any(is_homeless) {
+    if spec.only_moves_cells() && placement.shards().any(is_homeless) {
         let live = with_all_voters(placement, catalog);
         let home = |it| (it, if is_homeless(it) { &live } else { placement }.replicas(it));
         spec.placement = placement.shards().map(home).collect();

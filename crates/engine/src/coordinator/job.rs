@@ -182,12 +182,13 @@ impl JobDriver {
             Ok(setup) => setup,
             Err(error) => return ControlFlow::Break(self.fail(error, None).await),
         };
-        // Work that may have killed its nodes must not go on to others.
-        if self.budget.spent() <= 1 {
+        // Work that may have killed its nodes must not go on to others. Only the budget can tell a
+        // new coordinator of that, and it fills again.
+        if self.job.fence <= 2 && self.job.attempts.spent.max(self.budget.spent()) <= 1 {
             let has_gone = |node| !self.catalog().hears(node) && !self.roll.has_reported(node);
             rehome(&mut setup.spec, self.catalog(), has_gone);
         }
-        let policy = setup.spec.policy.clone();
+        let (policy, may_rehome) = (setup.spec.policy.clone(), setup.spec.only_moves_cells());
         let outcome = self.drive(run, setup).await;
         if let Some(dispute) = dispute_of(run, &policy, &outcome) {
             self.report(dispute).await?;
@@ -203,7 +204,7 @@ impl JobDriver {
                 // No balance was drawn of the stage that lacks shards.
                 Some(error) => ControlFlow::Break(self.fail(error, None).await),
             },
-            Err(Halt::Stuck(stuck)) => self.retry(stage, *stuck).await,
+            Err(Halt::Stuck(stuck)) => self.retry(stage, *stuck, may_rehome).await,
             Err(Halt::Tied(_)) => {
                 unreachable!("the catalog ends the attempt in which there is a tie")
             }
@@ -361,10 +362,21 @@ impl JobDriver {
 
     /// Gives a stuck stage another attempt, if one may help and the job can afford it. It continues
     /// with the stage to run next.
-    async fn retry(&mut self, stage: StageId, stuck: Stuck) -> ControlFlow<Ending, u32> {
-        let setback =
-            if stuck.prospect == Prospect::Deadly { Setback::Deaths } else { Setback::Stuck };
-        let remedy = match self.remedy(stage.index, &stuck).await {
+    async fn retry(
+        &mut self,
+        stage: StageId,
+        stuck: Stuck,
+        may_rehome: bool,
+    ) -> ControlFlow<Ending, u32> {
+        let remedy = self.remedy(stage.index, &stuck).await;
+        // A successor would take the nodes that stopped at this work for ones that had gone before it.
+        let hides_deaths = may_rehome
+            && matches!(remedy, Some(Remedy::Resign))
+            && self.roll.stopped_at_work(|node| self.catalog().hears(node))
+                >= self.catalog().copies() as usize;
+        let is_deadly = stuck.prospect == Prospect::Deadly || hides_deaths;
+        let setback = if is_deadly { Setback::Deaths } else { Setback::Stuck };
+        let remedy = match remedy {
             Some(remedy) if self.budget.spend(setback).await => remedy,
             _ => return self.salvage(stage, stuck).await,
         };

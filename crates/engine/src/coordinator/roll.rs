@@ -131,6 +131,13 @@ impl Roll {
         self.entries.get(&node).is_some_and(|entry| entry.incarnation.is_some())
     }
 
+    /// How many nodes have reported, and have since fallen silent or restarted. The catalog's leader
+    /// may miss one first.
+    pub fn stopped_at_work(&self, is_heard: impl Fn(NodeId) -> bool) -> usize {
+        let reported = self.entries.values().filter(|it| it.incarnation.is_some());
+        reported.filter(|it| it.has_stopped || !is_heard(it.peer.id)).count()
+    }
+
     /// The receipt for any shard that a node's last report showed as sealed.
     pub fn receipt(&self, node: NodeId) -> Receipt {
         Receipt { node, incarnation: self.entries[&node].incarnation.expect("it has reported") }

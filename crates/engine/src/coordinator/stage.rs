@@ -78,6 +78,9 @@ struct Polling<'a> {
     /// The nodes that all workers have been told are slow.
     slow: BTreeSet<NodeId>,
     roll_call: RollCall,
+    /// Whether each node is to report as it takes up the stage. Shards may [leave](super::arrays::rehome)
+    /// nodes that never have, so the work must not kill them first.
+    wants_first_reports: bool,
 }
 
 /// How the polling of one worker stands.
@@ -141,6 +144,7 @@ impl<'a> StageDriver<'a> {
             max_silence: timeouts::worker_silence(spec.placement.nodes().len()),
             slow: BTreeSet::new(),
             roll_call: RollCall::default(),
+            wants_first_reports: spec.only_moves_cells(),
         };
         // An inherited stripe's keepers may have none of the source.
         let mut nodes = spec.placement.nodes().to_vec();
@@ -379,8 +383,10 @@ impl Polling<'_> {
             poll.serial += 1;
             // A node that seems down answers at once to show that it is not. So does one that has
             // finished, or it would delay the receipts of the rest of its group.
-            let must_answer_at_once =
-                is_roll_call || !self.tally.answers(peer.id) || (is_group_busy && poll.is_done);
+            let must_answer_at_once = is_roll_call
+                || !self.tally.answers(peer.id)
+                || (is_group_busy && poll.is_done)
+                || (self.wants_first_reports && poll.seen.is_none());
             let setup = || Setup { spec: Bytes::new(), manifests: poll.manifests.clone() };
             let assignment = Assignment {
                 run: self.run,

@@ -55,6 +55,11 @@ pub struct Spec {
 }
 
 impl Spec {
+    /// Whether the stage reads nothing that is stored with its shards, so that any node could make them.
+    pub fn only_moves_cells(&self) -> bool {
+        self.reads.is_empty() && self.stage.formula().is_some()
+    }
+
     pub fn has_scan(&self) -> bool {
         let mut operators = self.stage.formula().into_iter().flat_map(|it| &it.operators);
         operators.any(|operator| matches!(operator.action, Action::Scan(_)))

@@ -7,6 +7,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -17,6 +18,7 @@ use halocline_engine::{Engine, Part};
 use halocline_platform::sim::NetFaults;
 use halocline_reference::Array;
 use halocline_sim::{Client, Cluster, Setup, repaired};
+use serde_json::{Value, json};
 
 use crate::{SECOND, chain, committed, cumsum, derive, noise, on_reached, play, voters};
 
@@ -80,6 +82,18 @@ fn run_a_killer(setup: Setup, target: &'static str) -> (Error, usize) {
 
 /// The same, with the node of each death.
 fn victims_of_a_killer(setup: Setup, target: &'static str) -> (Error, Vec<usize>) {
+    victims_of(setup, target, &cumsum(), 2 * SECOND, None)
+}
+
+/// The same for any steps, with a supervisor that looks once in a `period`. The job may be sent to
+/// the voter of some `rank`, where the leader has the first.
+fn victims_of(
+    setup: Setup,
+    target: &'static str,
+    steps: &Value,
+    period: Duration,
+    rank: Option<usize>,
+) -> (Error, Vec<usize>) {
     let (cluster, deaths) = (Cluster::new(setup), RefCell::new(Vec::new()));
     let client = &Client::new(&cluster, Rng::with_seed(1));
     let revive = || {
@@ -92,15 +106,19 @@ fn victims_of_a_killer(setup: Setup, target: &'static str) -> (Error, Vec<usize>
     cluster.run(async {
         repaired(client).await;
         let (source, _) = committed(client, client.upload("a", noise(2)).await).await;
+        if let Some(rank) = rank {
+            client.entry.set(Some(voters(&cluster).await[rank]));
+        }
         on_reached(&cluster, move |machine, step| _ = (step == target).then(|| machine.crash()));
         let supervise = async {
             loop {
-                cluster.sleep(2 * SECOND).await;
+                cluster.sleep(period).await;
                 revive();
             }
         };
         let follow = async {
-            let job = client.derive(&source, &cumsum(), "b").await.unwrap();
+            let job = client.derive(&source, steps, "b").await.unwrap();
+            client.entry.set(None);
             loop {
                 match record(&cluster, job.id).await.state {
                     JobState::Running => cluster.sleep(SECOND).await,
@@ -154,6 +172,18 @@ fn a_shard_that_kills_its_replicas_kills_no_other_node() {
         let (error, deaths) = victims_of_a_killer(one_shard(seed), "brick.before_sync");
         assert!(error.message.contains("nodes keep stopping"), "seed {seed}: {error}");
         assert!(deaths.len() <= 3 * 3 * ATTEMPTS, "seed {seed}: {deaths:?}");
+        assert_eq!(BTreeSet::from_iter(deaths).len(), 3, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_shard_of_moved_cells_kills_no_other_node_while_its_victims_stay_down() {
+    let steps = json!([{"op": "take", "indices": {"time": Vec::from_iter((0..64).rev())}}]);
+    for (seed, rank, seconds) in
+        [(1, 0, 6), (2, 0, 6), (3, 0, 12), (4, 1, 6), (5, 1, 12), (6, 2, 12)]
+    {
+        let (_, deaths) =
+            victims_of(one_shard(seed), "brick.before_sync", &steps, seconds * SECOND, Some(rank));
         assert_eq!(BTreeSet::from_iter(deaths).len(), 3, "seed {seed}");
     }
 }
