@@ -60,3 +60,11 @@ async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) 
     let task = tokio::task::spawn_blocking(panics::inherit(work));
     task.await.unwrap_or_else(|stopped| resume_unwind(stopped.into_panic()))
 }
+
+/// The same for work on this much text. A little takes less time than handing it to another thread.
+async fn blocking_if_long<T: Send + 'static>(
+    bytes: usize,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    if bytes as u64 <= body::SMALL_BYTES { work() } else { blocking(work).await }
+}

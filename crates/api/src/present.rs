@@ -11,7 +11,7 @@ use halocline_planner::Explained;
 use halocline_protocol::check_unique_keys;
 
 use crate::{
-    history,
+    blocking_if_long, history,
     model::{ArrayInfo, Job, JobState, Origin, Phase, PlannedStage, Progress, Ranges, Stats},
 };
 
@@ -133,6 +133,11 @@ pub fn label_bytes(labels: &Labels) -> u64 {
         CoordValues::Text(names) => names.iter().map(|name| name.len() + size_of::<String>()).sum(),
     });
     sizes.sum::<usize>() as u64
+}
+
+/// As [`job`], for the async threads. A description may hold a million numbers.
+pub async fn job_aside(record: catalog::Job, progress: halocline_engine::Progress) -> Result<Job> {
+    blocking_if_long(record.submission.description.len(), || job(record, progress)).await
 }
 
 /// A job, and how far it has come.

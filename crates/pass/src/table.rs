@@ -109,9 +109,10 @@ impl Table {
         cache.most_bytes.min(cells * self.dtype.size() as u64)
     }
 
-    /// Frees the decoded tiles, of which no more will be taken.
+    /// Frees the decoded tiles and closes the bricks, of which no more will be taken.
     pub(crate) fn release(&mut self) {
-        if let Cells::Stored { cache, .. } = &mut self.cells {
+        if let Cells::Stored { parts, cache, .. } = &mut self.cells {
+            parts.clear();
             **cache = Cache::default();
         }
     }

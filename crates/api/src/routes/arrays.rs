@@ -16,7 +16,7 @@ use super::{
     space::{act, done},
 };
 use crate::{
-    Api, blocking,
+    Api, blocking, blocking_if_long,
     extract::{Path, Query},
     failure::Reply,
     model::{ArrayInfo, Coord, Labels, Ranges, Verification},
@@ -53,18 +53,15 @@ pub async fn info(
         let (again, loan) = api.room.with_labels(&user.name, &version, attrs_bytes).await?;
         (stored, room) = (again, Some(loan));
     }
-    let attrs = Some(present::attrs(&version, &stored)?);
-    let keys = Keys::read(&records(&version, &stored)?);
     let disk_bytes = Some(version.disk_bytes(api.catalog().copies()));
     let rim_bytes = api.engine.rim_bytes(&version);
-    let json = serde_json::to_vec(&ArrayInfo {
-        attrs,
-        keys,
-        disk_bytes,
-        rim_bytes,
-        ..present::array(&version)?
+    let json = blocking_if_long(version.description.len(), move || {
+        let attrs = Some(present::attrs(&version, &stored)?);
+        let keys = Keys::read(&records(&version, &stored)?);
+        let info = ArrayInfo { attrs, keys, disk_bytes, rim_bytes, ..present::array(&version)? };
+        Result::<_>::Ok(serde_json::to_vec(&info).expect("plain data always serialises"))
     });
-    let json = json.expect("plain data always serialises");
+    let json = json.await?;
     let answer = ([(header::CONTENT_TYPE, "application/json")], json);
     Ok(match room {
         Some(room) => room.send(answer).await,

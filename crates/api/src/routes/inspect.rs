@@ -34,7 +34,8 @@ pub async fn bricks(State(api): State<Api>, Path(id): Path<u64>) -> Reply<Json<B
         Phase::Failed => 'f',
     };
     let dims = dims_of(&api, &job.submission, progress.stage as usize).await;
-    let (job, phases) = (present::job(job, progress)?, phases.into_iter().map(letter).collect());
+    let (job, phases) =
+        (present::job_aside(job, progress).await?, phases.into_iter().map(letter).collect());
     Ok(Json(Bricks {
         state: job.state,
         is_stage_known,
@@ -67,5 +68,5 @@ pub async fn explain(State(api): State<Api>, Path(id): Path<u64>) -> Reply<Json<
     let (job, Inspection { progress, stats, .. }, _) =
         api.engine.coordinator().inspect(JobId(id), false).await?;
     let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    Ok(Json(crate::explain::explain(&present::job(job, progress)?, &stats, now_ms)))
+    Ok(Json(crate::explain::explain(&present::job_aside(job, progress).await?, &stats, now_ms)))
 }

@@ -37,7 +37,7 @@ impl Wait {
     /// A job's record, once it has ended or the wait is over.
     pub async fn on(self, api: &Api, id: JobId) -> Reply<Json<Job>> {
         let (job, progress) = api.engine.coordinator().watch(id, self.duration()).await?;
-        Ok(Json(present::job(job, progress)?))
+        Ok(Json(present::job_aside(job, progress).await?))
     }
 
     /// The same for a job that was just recorded. Its id is the answer even if watching fails.
@@ -48,7 +48,7 @@ impl Wait {
         {
             return Ok(watched);
         }
-        Ok(Json(present::job(job, Progress::default())?))
+        Ok(Json(present::job_aside(job, Progress::default()).await?))
     }
 }
 
@@ -99,5 +99,5 @@ pub async fn cancel(
     Path(id): Path<u64>,
 ) -> Reply<Json<Job>> {
     let job = api.catalog().cancel(JobId(id), &user).await?;
-    Ok(Json(present::job(job, Progress::default())?))
+    Ok(Json(present::job_aside(job, Progress::default()).await?))
 }

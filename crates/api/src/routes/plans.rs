@@ -21,7 +21,7 @@ use utoipa::IntoParams;
 
 use super::witness::{Pin, Task, hash_as_json, resting_on};
 use crate::{
-    Api, blocking,
+    Api, blocking, blocking_if_long,
     body::SMALL_BYTES,
     extract::{Query, Verbatim},
     failure::Reply,
@@ -162,10 +162,9 @@ pub async fn repeat(
         steps: Vec<Step>,
     }
     let length = json.len();
-    let is_small = length as u64 <= SMALL_BYTES;
     let parse = move || serde_json::from_slice(&json);
-    let Shared { source, version, steps } = if is_small { parse() } else { blocking(parse).await }
-        .map_err(|cause| error!(Invalid, "{cause}"))?;
+    let Shared { source, version, steps } =
+        blocking_if_long(length, parse).await.map_err(|cause| error!(Invalid, "{cause}"))?;
     let plan = Plan { source, version, steps };
     let opened = try_join_all(pins.iter().map(|pin| pin.open(api))).await?;
     let with_labels = detail.is_some_and(|detail| detail.labels);

@@ -19,7 +19,7 @@ use super::{
     witness::{Pin, Task, hash_as_json, resting_on},
 };
 use crate::{
-    Api, blocking,
+    Api, blocking, blocking_if_long,
     extract::{Path, Payload, Query, Verbatim},
     failure::Reply,
     history::{self, Target},
@@ -305,7 +305,8 @@ pub async fn resubmit(
     earlier.check_user(&user)?;
     let first = earlier.submission.clone();
     let mut room = api.room.own.for_parsing(&user.name, first.description.as_bytes()).await;
-    let origin = present::origin(&first.description)?;
+    let text = first.description.clone();
+    let origin = blocking_if_long(text.len(), move || present::origin(&text)).await?;
     let prepared = match origin {
         // Its description says how the version was first made, perhaps from other cells.
         _ if first.revival.is_some() => Err(error!(

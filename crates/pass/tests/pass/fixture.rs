@@ -36,6 +36,8 @@ pub struct Outcome {
     pub cells: Vec<u8>,
     pub delivered: Vec<Region>,
     pub scans: Vec<FinishedScan>,
+    /// The copies of the source that the pass still held when it had ended.
+    pub left_open: usize,
 }
 
 impl Source {
@@ -109,7 +111,8 @@ impl Source {
             has_more = step.unwrap();
         }
         assert_eq!(pass.memory().tables, 0, "a pass frees its tables' tiles as it ends");
-        Outcome { cells, delivered, scans: pass.take_finished_scans() }
+        let left_open = Arc::strong_count(&self.reads) - 1;
+        Outcome { cells, delivered, scans: pass.take_finished_scans(), left_open }
     }
 }
 

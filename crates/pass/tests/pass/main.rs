@@ -148,4 +148,5 @@ fn a_table_is_spread_over_the_brick_and_each_of_its_tiles_is_read_once() {
     let outcome = source.run_alone(all, chain, Goal::cells(all));
     assert!(outcome.cells == source.part(&day).repeat(all.len(0) as usize));
     assert_eq!(source.take_reads(), tiles(&source, &day));
+    assert_eq!(outcome.left_open, 0, "a pass closes its tables' bricks as it ends");
 }

@@ -98,7 +98,12 @@ impl Exchange {
                 }
                 _ => unreachable!("making its key checked what the operator was supplied with"),
             };
-            builder.add(operator, &cells, input);
+            let is_table = matches!(input, Input::Table(_));
+            let add = move || {
+                builder.add(operator, &cells, input);
+                builder
+            };
+            builder = if is_table { self.tables.search(add).await } else { add() };
         }
         let pass = if builder.tiles() <= FEW_TILES && !self.tables.has_long_lists() {
             builder.build()

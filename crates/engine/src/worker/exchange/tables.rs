@@ -13,10 +13,11 @@ use halocline_core::{
 use halocline_pass::{TablePart, TileSource};
 use halocline_platform::Account;
 use halocline_store::Buffer;
+use tokio::sync::Semaphore;
 
 use super::answers::Answers;
 use crate::{
-    source::{Run, Source, run_length},
+    source::{OpenBrick, Run, Source, run_length},
     wire::{Kept, Named, StoredTile},
     worker::{context::Context, plan::FormulaPlan},
 };
@@ -53,6 +54,7 @@ pub struct Tables {
     plan: Arc<FormulaPlan>,
     answers: Answers,
     has_long_lists: bool,
+    opening_turns: Arc<Semaphore>,
 }
 
 impl Tables {
@@ -65,7 +67,10 @@ impl Tables {
             Index::Lookup { places, .. } => places.len(),
             _ => 0,
         });
-        Self { has_long_lists: places.sum::<usize>() > FEW_PLACES, context, plan, answers }
+        let has_long_lists = places.sum::<usize>() > FEW_PLACES;
+        let workers = context.local.workers();
+        let opening_turns = Arc::new(Semaphore::new(workers.cores() + workers.disks()));
+        Self { has_long_lists, opening_turns, context, plan, answers }
     }
 
     pub fn has_long_lists(&self) -> bool {
@@ -137,6 +142,14 @@ impl Tables {
         Ok(halocline_pass::Table::stored(gather.clone(), dtype, table.layout.clone(), parts))
     }
 
+    /// Opens this node's copy of a table's brick. Long lists open thousands, and so take turns. They
+    /// would otherwise fill the threads for I/O, which write the catalog's log and yield to no others.
+    async fn open(&self, source: &Source, brick: Named) -> Option<OpenBrick> {
+        let _turn =
+            if self.has_long_lists { self.opening_turns.acquire().await.ok() } else { None };
+        source.open_if_sound_here(brick).await
+    }
+
     /// What a gather has `taken` of one of a table's bricks.
     async fn part(
         &self,
@@ -160,19 +173,21 @@ impl Tables {
         let source = Source::new(local, shard, &replicas, account)
             .striped(located.stripe_of(shard.index).is_some());
         let (taken, searched) = (taken.clone(), tiling.clone());
-        let numbers = self.search(move || taken.tiles(&searched)).await;
-        let name = Digest::of_value(&(shard, brick, &part, &numbers));
+        // Any other stage's tables are operands, which many bricks take and so find cached.
+        let (reads_ahead, time_axis) = (self.plan.formula().layout.is_some(), layout.time_axis);
+        let searching = self.search(move || {
+            let (numbers, all) = (taken.tiles(&searched), searched.positions());
+            let is_taken = |it: &Vec<u64>| numbers.binary_search(&all.place(it)).is_ok();
+            let ahead =
+                reads_ahead.then(|| Vec::from_iter(all.points_along(time_axis).filter(is_taken)));
+            (Digest::of_value(&(shard, brick, &part, &numbers)), numbers, ahead)
+        });
+        let (name, numbers, ahead) = searching.await;
         if replicas.contains(local.me())
-            && let Some(mut brick) =
-                source.open_if_sound_here(Named::InManifest { manifest, brick }).await
+            && let Some(mut brick) = self.open(&source, Named::InManifest { manifest, brick }).await
         {
-            // Any other stage's tables are operands, which many bricks take and so find cached.
-            if self.plan.formula().layout.is_some() {
-                let all = tiling.positions();
-                let is_taken = |it: &Vec<u64>| numbers.binary_search(&all.place(it)).is_ok();
-                brick.read_ahead(
-                    &mut tiling.positions().points_along(layout.time_axis).filter(is_taken),
-                );
+            if let Some(ahead) = ahead {
+                brick.read_ahead(&mut ahead.into_iter());
             }
             return Ok(TablePart { tiling, tiles: Box::new(brick) });
         }
