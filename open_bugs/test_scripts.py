@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 HERE = Path(__file__).parent
+SCRIPTS = sorted(HERE.glob("scripts/*.py"))
 #: These depend on timing or on a node's peak memory, so no outcome of theirs fails a run.
 UNSTEADY = (HERE / "unsteady.txt").read_text().split()
 
@@ -27,8 +28,12 @@ def case(script: Path) -> object:
     return pytest.param(script, id=script.stem, marks=mark)
 
 
+def test_only_scripts_are_listed_as_unsteady() -> None:
+    assert set(UNSTEADY) <= {script.stem for script in SCRIPTS}
+
+
 @pytest.mark.needs("namespaces")
-@pytest.mark.parametrize("script", [case(it) for it in sorted(HERE.glob("scripts/*.py"))])
+@pytest.mark.parametrize("script", [case(it) for it in SCRIPTS])
 def test_script(script: Path) -> None:
     binary = os.path.dirname(os.environ.get("HALOCLINE_BIN", sys.executable))
     env = {
@@ -40,3 +45,8 @@ def test_script(script: Path) -> None:
     if done.returncode == 1:
         raise BugShown
     done.check_returncode()
+
+
+# With no cases it would be skipped, which no test may be.
+if not SCRIPTS:
+    del test_script
