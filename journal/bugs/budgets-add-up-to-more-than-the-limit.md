@@ -7,7 +7,7 @@
 **Why it is open.** No code was tried, since none of these is a small, safe change:
 
 - One pool over all the budgets brings back the circular waits that they prevent.
-- Scaling them down to fit leaves each under a sixth of its size, so many more ordinary reservations would be larger than their budgets.
+- Scaling them down to fit leaves each about a fifth of its size, so many more ordinary reservations would be larger than their budgets.
 - Refusing such a reservation refuses ordinary plans. The planner would have to cut bricks by `--memory`, which it does not know.
 
 **Tests.** `reservations_of_all_kinds_together_stay_within_the_limit` and `test_the_longest_line_stays_within_the_memory_limit` are expected to fail.
