@@ -136,7 +136,11 @@ async fn a_founder_rolled_back_to_when_it_was_alone_does_not_elect_itself() {
 #[tokio::test(start_paused = true)]
 async fn a_blackout_while_the_leader_is_drained_still_ends_in_an_election() {
     let mut held_alone = false;
-    for moment in 0..40 {
+    // Runs differ, and in a few no moment is such a one. Those go through the moments again.
+    for (nth, moment) in (0..40).cycle().take(4 * 40).enumerate() {
+        if nth >= 40 && held_alone {
+            break;
+        }
         let mut rig = Rig::founded(20, 7).await;
         let ranks = rig.by_rank().await;
         let (leader, version) = (ranks[0], rig.create("sst", &ranks[1..4]).await);
