@@ -26,6 +26,7 @@ impl LocalNode {
     /// Returns once this node has no hold, or with the reason why the cluster refuses it.
     pub(super) async fn wait_while_held(&self) -> Result<()> {
         let link = &self.link;
+        let was_held = link.hold().is_some();
         while let Some(hold) = link.hold() {
             link.report(match hold {
                 Hold::Copied => error!(
@@ -65,6 +66,11 @@ impl LocalNode {
             if matches!(hold, Hold::Sealed { .. }) && *link.seated.borrow() {
                 link.greet_all(link.addresses()).await;
             }
+        }
+        // The node is about to count as a voter, and a power cut must not bring the hold back. A save
+        // that fails is soon tried again.
+        if was_held {
+            link.save_standing().await.ok();
         }
         Ok(())
     }

@@ -512,6 +512,19 @@ async fn a_twin_that_has_been_refused_helps_no_minority_elect_a_leader() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_has_joined_has_no_hold_after_a_power_cut() {
+    let mut rig = Rig::founded(64, 5).await;
+    sleep(seconds(3)).await;
+    (3..5).for_each(|at| rig.copy_folder(at, at));
+    rig.start_all(3..5).await;
+    rig.healthy().await;
+    rig.cut_power(0..5);
+    rig.start_all(1..5).await;
+    sleep(seconds(30)).await;
+    rig.node(1).status().await.unwrap();
+}
+
 /// A real node's calls to the address that it advertises never leave it.
 struct Loopback {
     network: Arc<dyn Network>,
