@@ -197,7 +197,7 @@ async fn no_reader_is_sent_to_a_node_that_has_gone() {
         let parts: Vec<Part> = serde_json::from_slice(&parts.unwrap()).unwrap();
         Vec::from_iter(parts.iter().flat_map(|it| &it.keepers).map(|url| lab.node_at(url)))
     };
-    // An upload passes over nodes that seem silent, and votes may still be moving.
+    // The array has one part with one keeper, and five of the seven nodes vote.
     let mut found = None;
     eventually("a node with no vote keeps a part", async || {
         let version = lab.put("sea", sea(1)).await.info.version;
