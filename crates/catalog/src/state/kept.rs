@@ -4,7 +4,7 @@
 //! The exception is a job that has just failed for lack of room. Its work never fits, and its user
 //! needs time to make room for it.
 
-use halocline_core::{Counter, ErrorKind, JobId, Protect};
+use halocline_core::{Counter, ErrorKind, JobId, Op, Protect};
 
 use super::{State, jobs::Purpose};
 use crate::{Job, JobState, Submission};
@@ -42,12 +42,14 @@ impl State {
             && self.rules >= SPARED_SINCE_RULES
     }
 
-    /// The most that a try at the same steps on the same cells wrote before it ran out of room.
-    /// Nothing on record says whether two jobs bring the same cells from outside.
+    /// The most that a try at the same steps on the same cells, or at the same files, wrote before
+    /// it ran out of room. Nothing on record says whether two uploads bring the same cells.
     pub(super) fn known_need(&self, job: &Submission) -> u64 {
         let read = |job: &Submission| Vec::from_iter(job.input.versions().map(|(.., cells)| cells));
         let is_same = |old: &Submission| {
-            job.precedent_key.is_some()
+            let [then, now] = [old, job].map(|it| it.program.stages.first().map(|it| &it.op));
+            let has_same_files = matches!(now, Some(Op::Import { .. })) && then == now;
+            (job.precedent_key.is_some() || has_same_files)
                 && (&old.user, old.precedent_key, old.protect)
                     == (&job.user, job.precedent_key, job.protect)
                 && old.program.output == job.program.output

@@ -1,6 +1,6 @@
 //! The bounds on the catalog's records, and on each user's share of them.
 
-use halocline_core::{ErrorKind::*, JobId, Region, error, limits};
+use halocline_core::{ErrorKind::*, JobId, Op, Region, error, limits};
 
 use super::*;
 use crate::{
@@ -167,6 +167,20 @@ fn cells_from_outside_are_not_judged_by_others_of_their_name_and_shape() {
     state.set_quota("ann".into(), Some(Some(2400))).unwrap();
     run_out_of_room(&mut state, creation("noise", "a"), 3000);
     state.start(creation("zeros", "a")).unwrap();
+}
+
+#[test]
+fn an_import_that_lacked_room_is_tried_again_only_with_other_files() {
+    let mut state = State::with_users();
+    state.set_quota("ann".into(), Some(Some(2400))).unwrap();
+    let import = |id, files: &str| {
+        let mut job = creation(id, "a");
+        job.program.stages[0].op = Op::Import { plan: vec![Digest::of_value(&files)] };
+        job
+    };
+    run_out_of_room(&mut state, import("first", "raw"), 3000);
+    assert_eq!(kind(state.start(import("second", "raw"))), Some(Full));
+    state.start(import("third", "rounded")).unwrap();
 }
 
 #[test]
