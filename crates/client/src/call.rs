@@ -297,7 +297,8 @@ impl Client {
         };
         let (status, wait, body) = answer.map_err(|cause| Miss::Lost(silence(cause)))?;
         // A trial restore has the live cluster's keys, and for a while names its nodes as its own.
-        if status == StatusCode::UNAUTHORIZED && !self.nodes.is_chosen(node) {
+        let is_only_suggested = call.preferred.contains(node) && !self.nodes.is_chosen(node);
+        if status == StatusCode::UNAUTHORIZED && is_only_suggested {
             return Err(Miss::Silent(refusal(node, status, &body)));
         }
         self.nodes.answered(node);

@@ -1,8 +1,8 @@
 //! Any two nodes may vanish, stall or go back in time.
 
-use std::{fs, os::unix::fs::MetadataExt};
+use std::{fs, os::unix::fs::MetadataExt, time::Duration};
 
-use halocline::model::Part;
+use halocline::model::{Part, TokenFilter};
 use halocline_core::ErrorKind;
 
 use crate::{
@@ -211,6 +211,20 @@ async fn no_reader_is_sent_to_a_node_that_has_gone() {
     lab.kill(&[gone]).await;
     eventually("it is retired", async || !lab.status().await.dead_nodes.is_empty()).await;
     eventually("it is not listed", async || !keepers(version).await.contains(&gone)).await;
+}
+
+#[tokio::test]
+async fn a_revoked_token_is_refused_at_once_although_its_clients_node_is_down() {
+    let lab = Lab::start("--nodes 5").await;
+    let token = lab.client.create_token("ann").await.unwrap();
+    // It would go on for this long if it took the refusal for another cluster's.
+    let ann = lab.via(4).for_token(&token.token).unwrap().with_retry_timeout(Duration::MAX);
+    ann.learn_nodes().await.unwrap();
+    let filter = TokenFilter { user: Some("ann".into()), ..TokenFilter::default() };
+    lab.client.revoke_tokens(&filter).await.unwrap();
+    lab.kill(&[4]).await;
+    let refusal = tokio::time::timeout(HANG, ann.status()).await.unwrap().unwrap_err();
+    assert_eq!(refusal.kind, ErrorKind::Unauthenticated);
 }
 
 #[tokio::test]
