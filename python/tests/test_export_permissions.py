@@ -51,6 +51,29 @@ def test_new_chunks_are_as_private_as_their_variable(
     assert {mode & 0o077 for mode, _, _ in access(store / "salt").values()} == {0}
 
 
+def test_a_store_in_an_empty_shared_folder_is_its_groups(
+    cluster: Cluster, name: str, tmp_path: Path
+) -> None:
+    (store := tmp_path / "team.zarr").mkdir()
+    group = 4321 if os.geteuid() == 0 else max(os.getgroups(), default=os.getegid())
+    os.chown(store, -1, group)
+    store.chmod(0o2770)
+    cluster.run("export", name, store)
+    assert {gid for _, _, gid in access(store).values()} == {group}
+
+
+def test_a_part_that_is_read_only_leaves_no_hidden_copy(
+    cluster: Cluster, name: str, tmp_path: Path
+) -> None:
+    cluster.run("export", name, store := tmp_path / "sea.zarr")
+    subprocess.run(["chmod", "-R", "a-w", store / "salt"], check=True)
+    # Root may write anywhere, unless it gives up that power.
+    as_user = ["setpriv", "--bounding-set=-dac_override"] * (os.geteuid() == 0)
+    command = [os.environ.get("HALOCLINE_BIN", "halocline"), "--cluster", str(cluster.dir)]
+    subprocess.run([*as_user, *command, "export", name, str(store), "--overwrite"], check=True)
+    assert [*tmp_path.iterdir()] == [store]
+
+
 def test_the_draft_of_a_private_plan_is_private(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

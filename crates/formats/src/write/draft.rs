@@ -11,7 +11,7 @@ use halocline_core::{Error, Result, ensure, error};
 use rustix::fs::{Access, CWD, RenameFlags, access, renameat_with};
 use tempfile::{TempDir, TempPath};
 
-use super::permissions::keep_permissions;
+use super::permissions::{ONLY_OWNER, inherit, keep_permissions, unlock};
 
 /// What an export makes. It replaces only its own kind.
 pub struct Kind {
@@ -50,10 +50,13 @@ impl Draft {
         // What it replaces may be private.
         let hidden = tempfile::Builder::new()
             .prefix(".halocline-export-")
-            .permissions(Permissions::from_mode(0o700))
+            .permissions(Permissions::from_mode(ONLY_OWNER))
             .tempdir_in(parent(&path));
         let hidden = hidden.map_err(|cause| failed(&path, &cause))?;
         let draft = Self { path, kind, overwrite, hidden };
+        if draft.path.is_dir() {
+            draft.write(|| inherit(&draft.path, draft.hidden.path()))?;
+        }
         if is_replacing_folder {
             draft.check_exchange()?;
         }
@@ -103,6 +106,12 @@ impl Draft {
             self::is_replacing(path, &self.kind, self.overwrite)?;
         }
         self.write(|| moved.and_then(|()| File::open(parent(path))?.sync_all()))
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        unlock(self.hidden.path()).ok();
     }
 }
 
