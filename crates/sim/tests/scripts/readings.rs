@@ -188,6 +188,8 @@ fn a_total_that_is_asked_of_every_replica_is_still_found_once_by_each() {
             let distinct = BTreeSet::from_iter(found.iter());
             assert_eq!(distinct.len(), found.len(), "seed {seed}: a node found a total twice");
             assert!(found_calmly.iter().all(|it| distinct.contains(it)), "seed {seed}");
+            let totals = BTreeSet::from_iter(found_calmly.iter().map(|(_, total)| total));
+            assert!(found.iter().all(|(_, total)| totals.contains(total)), "seed {seed}");
             // A witness that is this late may have a spare asked in its place, which is a hedge.
             let by_spares = found.len() - found_calmly.len();
             assert!(by_spares as u64 <= ended.stats.counts["hedges"], "seed {seed}");
