@@ -5,7 +5,7 @@
 **Cause.** Every backup and restore began by reading the place's format from that file. It has no checksum, and nothing wrote it again.
 
 **Fix.** Each backup's root record has its format under a checksum, so a restore does without a mark that it cannot read. A backup writes the mark again, with the format of the oldest sound backup.
-It does so only where backups are listed, so a user's own file of that name is left alone.
+It does so only beside a sound backup, so a user's own file of that name is left alone. At first any name such as `2024-jan.finished` passed for one, as the tester of the fix found.
 
 **What is left.** A flip that turns the digit into a later format's cannot be told from a later release's mark. It is still refused, and the message says that deleting the file mends it.
 

@@ -13,4 +13,6 @@ did not count as a later write. It counts if nothing is known of what it replace
 **Tests.** `test_an_undo_after_a_restore_does_not_mix_two_writes` and `test_redoing_an_append_after_a_restore_does_not_pass_for_done`. The tester's scripts pass.
 The second test first tried a plain undo, which was refused already.
 
-**Cost.** A name's record in the catalog gains the field `chosen`.
+**Wrong at first.** The note outlived the restore that it served, so a second one, of another record, mixed two writes. The tester of the fix found that. A dataset's restore now ends it.
+
+**Cost.** A name's record in the catalog gains the field `chosen`. A variable that was restored before the backup or the upgrade must be restored once more, after `rm` if it has no other version.

@@ -212,6 +212,8 @@ def test_an_undo_after_a_restore_does_not_mix_two_writes(tmp_path: Path, is_purg
         site.cluster.run("restore", "sea")
         found = site.client.dataset("sea").compute()
         assert found.attrs["run"] == found.temp.max() == (1 if is_purged else 2)
+        other = ask(site, "versions", "sea")[1 if is_purged else 0]["version"]
+        assert "restore the right one first" in refusal(site, "restore", f"sea@{other}")
 
 
 def test_redoing_an_append_after_a_restore_does_not_pass_for_done(tmp_path: Path) -> None:
@@ -398,6 +400,9 @@ def test_a_file_that_only_has_the_marks_name_is_left_alone(old: Site) -> None:
     (script := folder / "halocline-backup").write_text("#!/bin/sh\n")
     assert "other than backups" in refusal(old, "backup", f"file://{folder}")
     assert [*folder.iterdir()] == [script]
+    (folder / "backups").mkdir()
+    (folder / "backups" / "2024-jan.finished").touch()
+    assert "other than backups" in refusal(old, "backup", f"file://{folder}")
     assert script.read_text() == "#!/bin/sh\n"
 
 

@@ -92,6 +92,12 @@ impl State {
                 self.make_current(&array, due, terms);
             }
         }
+        // What was chosen for this record says nothing of another.
+        for array in variables.iter().map(|it| array_name(name, it)) {
+            if let Some(variable) = self.names.get_mut(&array) {
+                variable.chosen = None;
+            }
+        }
         let record = self.make_current(name, number, terms);
         self.note_published(name, &variables);
         self.spare_beside_archives(terms.user, name);
@@ -140,7 +146,7 @@ impl State {
             self.current_number(array).is_none_or(|now| self.names[array].chosen == Some(now)),
             Gone,
             "it is not known which version of {array} the dataset {name}@{number} had; restore the \
-             right one first, and then the dataset"
+             right one first, and then the dataset. If that one is current, remove it and restore it"
         );
         Ok(())
     }

@@ -40,8 +40,7 @@ impl Vault {
             return Ok(format);
         }
         let mark = |format| format!("{HEADING}{format}\n").into();
-        if !backups.is_empty() {
-            let format = self.first_sound_format(&backups).await?;
+        if let Some(format) = self.first_sound_format(&backups).await? {
             return self.replace(path, mark(format)).await.map(|()| format);
         }
         ensure!(
@@ -64,15 +63,15 @@ impl Vault {
         checked.map_err(|cause| cause.reworded(advice))
     }
 
-    /// What the mark said, as far as the backups' own records show it.
-    async fn first_sound_format(&self, backups: &[Listed]) -> Result<u32> {
+    /// What the mark said, if a backup's own record shows it. Nothing else proves that this is a vault.
+    async fn first_sound_format(&self, backups: &[Listed]) -> Result<Option<u32>> {
         for Listed { id, .. } in backups.iter().filter(|it| it.is_finished) {
             match self.root(id).await {
                 Err(cause) if cause.kind == ErrorKind::Corrupt => {}
-                read => return read.map(|(_, root)| root.format),
+                read => return read.map(|(_, root)| Some(root.format)),
             }
         }
-        Ok(FORMAT)
+        Ok(None)
     }
 
     fn check_format(&self, format: u32) -> Result<u32> {
