@@ -14,5 +14,6 @@ did not count as a later write. It counts if nothing is known of what it replace
 The second test first tried a plain undo, which was refused already.
 
 **Wrong at first.** The note outlived the restore that it served, so a second one, of another record, mixed two writes. The tester of the fix found that. A dataset's restore now ends it.
+The test of that showed one more mix: the restored variables were noted as those of the record that gave way.
 
 **Cost.** A name's record in the catalog gains the field `chosen`. A variable that was restored before the backup or the upgrade must be restored once more, after `rm` if it has no other version.

@@ -60,6 +60,7 @@ impl State {
         }
 
         let (variables, mut returning) = (self.variables_of(name, number), BTreeMap::new());
+        let mut is_prepared = false;
         if asked.is_none() && self.current(name).is_none() {
             // A removal takes only the record, but a ttl takes the variables too.
             for array in variables.iter().map(|it| array_name(name, it)) {
@@ -77,12 +78,18 @@ impl State {
                         self.check_return(&array, due, terms)?;
                         returning.insert(array, due);
                     }
-                    None if later.contains(variable) => self.check_chosen(name, number, &array)?,
+                    None if later.contains(variable) => {
+                        self.check_chosen(name, number, &array)?;
+                        is_prepared |= self.current(&array).is_some();
+                    }
                     None => {}
                 }
             }
         }
-        self.note_replaced(name);
+        // Variables that were restored for this record are not those of the one that it replaces.
+        if !is_prepared {
+            self.note_replaced(name);
+        }
         for (array, due) in returning {
             if self.current_number(&array) == Some(due) {
                 let is_computed = self.is_under_policy(&self.names[&array].readable[&due]);
