@@ -144,3 +144,10 @@ def test_neither_a_stranger_nor_a_node_started_by_hand_counts_as_a_copy(
             own_cluster.run("up", "--only", 3)
         finally:
             by_hand.kill()
+
+
+def test_a_link_to_a_clusters_folder_names_that_folder(cluster: Cluster, tmp_path: Path) -> None:
+    (link := tmp_path / "link").symlink_to(cluster.dir)
+    assert cluster.run("up", "--dir", link, "--cluster", cluster.dir).returncode == 0
+    other = cluster.run("down", "--dir", tmp_path, "--cluster", cluster.dir, check=False)
+    assert "different folders" in other.stderr

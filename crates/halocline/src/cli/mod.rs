@@ -68,6 +68,7 @@ impl Arguments {
         let Some(cluster) = arguments.cluster.as_ref().filter(|_| is_typed) else {
             return Ok(arguments);
         };
+        let resolved = |it: &path::Path| it.canonicalize().or_else(|_| path::absolute(it)).ok();
         let complaint = match &arguments.command {
             Command::Demo | Command::Init { .. } => {
                 "this command makes a new cluster, so it takes no --cluster"
@@ -76,7 +77,7 @@ impl Arguments {
                 "a node takes no --cluster; it finds the others by --join"
             }
             Command::Up { dir: Some(dir), .. } | Command::Down { dir: Some(dir) }
-                if path::absolute(dir).ok() != path::absolute(cluster).ok() =>
+                if resolved(dir) != resolved(cluster.as_ref()) =>
             {
                 "--cluster and --dir name different folders; give one"
             }
