@@ -4,8 +4,11 @@
 
 **Cause.** Units were compared only if both operands were times, and only xarray's own mark makes a duration.
 
-**Fix.** Adding to or subtracting from times also refuses a quantity whose `units` are another unit of time. One that the plan has just multiplied or divided passes, as in `start + lead / 24`, since it keeps its old `units` whatever it counts.
+**Fix.** Adding to or subtracting from times also refuses a quantity whose `units` are another unit of time. One that the plan has just scaled by the very number that converts it passes, as in `start + lead / 24`.
+
+**Wrong at first.** Any product among the quantity's steps excused it. The tester of the fix got wrong dates through a mask, and `2 * lead` passed too.
 
 **Tests.** `test_plain_hours_are_not_added_as_days`.
 
-**Cost.** A lead time that was converted by an earlier job needs its new units from `assign_attrs`. `start + 2 * lead` is still not checked.
+**Cost.** A lead time that was converted by an earlier job, by xarray, or before a reduction needs its new units from `assign_attrs`.
+The tester counted that as a regression. It stays, since such an array says `hours`, and cannot be told from one that counts them.

@@ -309,13 +309,19 @@ def test_plain_hours_are_not_added_as_days(client: halocline.Client) -> None:
         return client.put(fresh(), xr.DataArray([value], dims="run")).assign_attrs(units=units)
 
     date, hours = stored(1, "days since 2000-01-01"), stored(12, "hours")
-    for wrong in date + hours, hours + date, date - hours, (date - date) + hours:
+    skill = stored(0.9, "1")
+    scaled = hours.where(skill * 100 > 50), hours * (skill > 0.5), 2 * hours, 24 / hours
+    others = (date + it for it in scaled)
+    for wrong in date + hours, hours + date, date - hours, (date - date) + hours, *others:
         with pytest.raises(halocline.Invalid, match="count time differently"):
             wrong.compute()
     for lead in (
         hours / 24,
         hours * (1 / 24),
         hours // 24 + 0.5,
+        hours * 60 / 1440,
+        hours.astype("float32") * (1 / 24),
+        (hours / 24).cumsum("run").assign_attrs(units="days"),
         stored(0.5, "day"),
         stored(0.5, "1"),
     ):

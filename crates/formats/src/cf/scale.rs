@@ -137,14 +137,15 @@ impl Scale {
         self.step().or_else(|| Some(TimeUnits::elapsed(self.span.as_ref()?)?.step))
     }
 
-    /// Refuses to add to these times a quantity in another unit of time, such as plain `hours`.
-    pub fn check_added(&self, other: &Self) -> Result<()> {
+    /// Refuses to add to these times a quantity in another unit of time, such as plain `hours`, unless
+    /// one of the `factors` that it has been scaled by converts it.
+    pub fn check_added(&self, other: &Self, mut factors: impl Iterator<Item = f64>) -> Result<()> {
         let theirs = text(&other.ticks.attrs, "units").and_then(TimeUnits::elapsed);
-        self.ensure_agrees(
-            self.counted().zip(theirs).is_none_or(|(a, b)| a == b.step),
-            "time",
-            other,
-        )
+        let agrees = self.counted().zip(theirs).is_none_or(|(own, theirs)| {
+            let needed = theirs.step as f64 / own as f64;
+            own == theirs.step || factors.any(|factor| (factor / needed - 1.0).abs() < 1e-6)
+        });
+        self.ensure_agrees(agrees, "time", other)
     }
 
     fn ensure_agrees(&self, agrees: bool, what: &str, other: &Self) -> Result<()> {

@@ -2,10 +2,11 @@
 
 use std::{
     cmp::{self, Ordering},
+    iter::successors,
     sync::Arc,
 };
 
-use halocline_core::{Action, Binary, DType, Function, Operand, Result, ensure};
+use halocline_core::{Action, Binary, DType, Function, Map, Operand, Result, Scalar, ensure};
 use halocline_formats::{Scale, Sense};
 
 use super::{
@@ -19,6 +20,24 @@ use crate::{
     types::{self, Weak},
     value::Value,
 };
+
+/// What a function of one array multiplies it by, if it only scales, shifts or casts it.
+fn factor_of(map: &Map) -> Option<f64> {
+    let number = |bytes: Scalar| match map.input {
+        DType::Float64 => f64::from_le_bytes(bytes),
+        DType::Float32 => f32::from_bits(u64::from_le_bytes(bytes) as u32).into(),
+        _ => u64::from_le_bytes(bytes) as f64,
+    };
+    match (map.function, &map.constants[..]) {
+        (Function::Cast(_) | Function::Add | Function::Subtract, _) => Some(1.0),
+        (Function::Multiply, &[None, Some(by)] | &[Some(by), None]) => Some(number(by)),
+        (Function::Divide, &[None, Some(by)]) => Some(1.0 / number(by)),
+        (Function::Named { name, .. }, &[None, Some(by)]) if &*name == "floor_divide" => {
+            Some(1.0 / number(by))
+        }
+        _ => None,
+    }
+}
 
 impl Lowering<'_> {
     pub(super) fn binary(&mut self, input: Value, op: BinaryOp, with: &Binary) -> Result<Value> {
@@ -87,18 +106,17 @@ impl Lowering<'_> {
         Ok(value.with(&self.graph, operator))
     }
 
-    /// A quantity keeps its `units` when it is scaled, so they then no longer say what it counts.
+    /// A quantity keeps its `units` when it is scaled, so its last steps may have converted it.
     fn check_added(&self, times: &Value, added: &Value) -> Result<()> {
-        let scales = |&id: &Id| match &self.graph.operators[id].action {
-            Action::Map(map) => match map.function {
-                Function::Named { name, .. } => &*name == "floor_divide",
-                function => matches!(function, Function::Multiply | Function::Divide),
-            },
-            _ => false,
+        let undo = |&(id, factor): &(Id, f64)| {
+            let operator = &self.graph.operators[id];
+            let (Action::Map(map), &[input]) = (&operator.action, &operator.inputs[..]) else {
+                return None;
+            };
+            Some((input, factor * factor_of(map)?))
         };
-        let is_scaled = || self.graph.elementwise_below(added.operator).iter().any(scales);
-        let checked = times.labels.scale().check_added(&added.labels.scale());
-        checked.or_else(|cause| if is_scaled() { Ok(()) } else { Err(cause) })
+        let factors = successors(Some((added.operator, 1.0)), undo).map(|(_, factor)| factor);
+        times.labels.scale().check_added(&added.labels.scale(), factors)
     }
 
     pub(super) fn unary(&mut self, mut value: Value, function: Function) -> Result<Value> {
