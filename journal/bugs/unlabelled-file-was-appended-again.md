@@ -15,3 +15,5 @@
 **Cost.** A program that appends one unchanged file twice on purpose, as 0.4.0 allowed, needs `--key none` once. Such an array's labels grow by 16 bytes a file, up to 1 MiB. A write to an existing array resolves each file's folder once. Not timed.
 
 **Later.** The tester of this fix showed three ways past it. A `chmod` or a new link changed the file's state, so the mark now leaves out the time of change, for which a Zarr array's files are listed a second time. An archive that was made from a pattern remembers `none`, so only a `none` in the append itself now lets a file repeat. A job in place dropped the record, and also that of dates, as the tester of clients had shown. It keeps both unless it changes the shape, since steps that were cut off may be appended again (`test_a_job_in_place_keeps_the_dates_on_record_unless_it_cuts_steps`).
+
+Without the time of change, new cells were refused as a repeat if `cp -p` put them under one name with the same size and time, as the tester of that change showed. The mark of a single file now includes its first and last 64 KiB (`test_new_cells_under_an_old_name_and_time_are_appended`), for two more reads, which were not timed. A change only in the middle of a larger file, or in a Zarr store, could be told only by reading everything before the import starts. It is still refused, so the message says what it judges by and names `--key none`, and the manual has the limit.

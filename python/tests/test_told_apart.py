@@ -557,6 +557,28 @@ def test_unlisted_dates_may_be_rounded_or_corrected(site: Importer) -> None:
     site.cluster.run("import", later, name, *append)
 
 
+def with_days(site: Importer, built: list[str], days: list[int], dtype: str = "f8") -> Path:
+    file = stations(("site", "obs"), built, date=january(*days))
+    file.date.encoding.update(units="days since 2020-01-01", dtype=dtype)
+    return saved(site, file)[0]
+
+
+def test_a_region_of_one_station_keeps_the_dates_of_the_others(site: Importer) -> None:
+    both = with_days(site, ["2010", "2011"], [1, 2, 3])
+    name = site.load(both, "--variable=sst").name
+    one = with_days(site, ["2010"], [11, 12, 13])
+    site.cluster.run("import", one, name, "--variable=sst", "--region=site=0:1")
+    assert "these dates" in site.refusal(both, "--variable=sst", "--append-dim=obs", name=name)
+
+
+def test_float32_dates_need_more_than_the_same_mean(site: Importer) -> None:
+    name = site.load(with_days(site, ["2010"], [1, 5, 9], "f4"), "--variable=sst").name
+    for days in [4, 5, 6], [9, 5, 1]:
+        other = with_days(site, ["2011"], days)
+        refusal = site.refusal(other, "--variable=sst", "--append-dim=site", name=name)
+        assert "other dates" in refusal
+
+
 def test_unreadable_text_stops_no_other_variable(site: Importer) -> None:
     file = xr.Dataset(
         {"sst": (("obs", "site"), [[1.0]]), "label": ("site", np.array(["ab"], object))},

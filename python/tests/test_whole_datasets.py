@@ -446,6 +446,19 @@ def test_an_array_knows_the_files_that_were_appended(
     assert client[name].read().tolist() == [-1, 1, 1, 2, 2, 1, 1]
 
 
+def test_new_cells_under_an_old_name_and_time_are_appended(
+    site: Cluster, client: Client, folder: Path
+) -> None:
+    client.put(name := fresh(), rows(0).u)
+    incoming = folder / f"{name}.nc"
+    for day in 1, 2:
+        rows(day, names="u").to_netcdf(path := folder / f"{name}-{day}.nc")
+        os.utime(path, (10**9, 10**9))
+        shutil.copy2(path, incoming)
+        site.run("import", incoming, name, "--append-dim=obs")
+    assert client[name].read().tolist() == [0, 1, 2]
+
+
 def test_a_bare_zarr_array_is_appended_by_position(
     site: Cluster, client: Client, folder: Path
 ) -> None:

@@ -274,7 +274,9 @@ impl Addition {
                     let given = indices.into_iter().map(|(dim, [start, stop])| (dim, start..stop));
                     let written = has.region(new, &given.collect(), &keys);
                     let written = written.map_err(|cause| refuse("write to", cause))?;
-                    later_now.note_region(&sent_later);
+                    if written == base.schema.region {
+                        later_now.note_replacement(&sent_later);
+                    }
                     // It shares the stored labels, unless their hidden records would be wrong.
                     let is_shared = later_now == later
                         && keys == Keys::read(records)

@@ -339,15 +339,19 @@ impl Address {
         Ok(Digest::of_value(&(names, &self.variable, stamps, labels)).number() as u64)
     }
 
-    /// The [`Blob::lasting_stamp`] of each of the variable's files.
+    /// The [`Blob::lasting_stamp`] of each of the variable's files. `cp -p` can put other bytes
+    /// under the same one, so a single file is also known by both its ends.
     fn lasting_stamps(&self, files: &dyn Files) -> io::Result<BTreeSet<Stamp>> {
+        const END_BYTES: u64 = 1 << 16;
         if files.is_remote(&self.root) {
             return Ok(self.pins.stamps());
         }
-        let stamp = |path: &Path| files.open(path).map(|it| it.map(|file| file.lasting_stamp()));
-        if let Some(only) = stamp(&self.root)? {
-            return Ok([only].into());
+        if let Some(only) = files.open(&self.root)? {
+            let len = only.size().min(END_BYTES);
+            let end = |at| only.read(at, len as usize).map(|it| Digest::of(&it).number() as u64);
+            return Ok([only.lasting_stamp(), end(0)?, end(only.size() - len)?].into());
         }
+        let stamp = |path: &Path| files.open(path).map(|it| it.map(|file| file.lasting_stamp()));
         let chunks = files.walk(&self.root.join(&self.variable))?;
         chunks.iter().map(|(path, _)| stamp(path)?.ok_or_else(changed)).collect()
     }

@@ -102,8 +102,8 @@ impl LaterMeanings {
         Ok(())
     }
 
-    /// Records what the file of a region says of the steps that it replaces.
-    pub fn note_region(&mut self, new: &Self) {
+    /// Records what the file of a region that covers the whole array says of its steps.
+    pub fn note_replacement(&mut self, new: &Self) {
         self.unkept.replace_times(&new.unkept);
     }
 

@@ -39,8 +39,9 @@ impl Sources {
         ensure!(
             repeats.is_empty(),
             Invalid,
-            "it already has the cells of {which}, so nothing was added; to append cells a second \
-             time, import a copy of their file, or give --key none (key in Python and HTTP)"
+            "to judge by path, size and time of modification, it already has the cells of {which}, \
+             so nothing was added; if the cells are new, or are to be appended a second time, import \
+             a copy of their file, or give --key none (key in Python and HTTP)"
         );
         Ok(())
     }

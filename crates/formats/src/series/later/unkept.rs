@@ -21,6 +21,9 @@ const CENTURY_STARTS: i64 = 50;
 /// The most days in a record. Past that, only their span is known.
 const DAYS: usize = 1 << 15;
 
+/// The dates at the start of a [`Sequence`] that are kept one by one.
+const FIRST_DATES: usize = 256;
+
 /// Days start this many seconds early, so that a midnight which was rounded down stays in its own.
 const DAY_STARTS_EARLY: i64 = 600;
 
@@ -44,12 +47,14 @@ pub struct Unkept {
 }
 
 /// A hash of some dates in their order, which is the same however they were cut into parts.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Sequence {
     len: u64,
     hash: u64,
-    /// The sum of their milliseconds, and the most by which float32 can have moved it.
+    /// The milliseconds of the first ones, and the sum of all.
+    first: Vec<i64>,
     sum: i64,
+    /// The most by which float32 can have moved one.
     slack: u64,
 }
 
@@ -59,23 +64,30 @@ impl Sequence {
         let millis = date
             .map(|(whole, nanos)| whole.wrapping_mul(1000).wrapping_add((nanos / 500_000 + 1) / 2));
         let hash = Digest::of_value(&millis).number() as u64;
-        Self { len: 1, hash, sum: millis.unwrap_or(0), slack }
+        let sum = millis.unwrap_or(0);
+        Self { len: 1, hash, first: vec![sum], sum, slack }
     }
 
-    fn then(self, next: Self) -> Self {
+    fn then(mut self, next: Self) -> Self {
+        self.first.extend(next.first);
+        self.first.truncate(FIRST_DATES);
         let shift = 0x9e37_79b9_7f4a_7c15_u64.wrapping_pow(next.len as u32);
         Self {
             len: self.len.saturating_add(next.len),
             hash: self.hash.wrapping_mul(shift).wrapping_add(next.hash),
+            first: self.first,
             sum: self.sum.wrapping_add(next.sum),
-            slack: self.slack.saturating_add(next.slack),
+            slack: self.slack.max(next.slack),
         }
     }
 
-    /// No hash outlasts the rounding of float32, so the sum stands in for it there.
-    fn agrees(self, other: Self) -> bool {
-        let distance = self.sum.wrapping_sub(other.sum).unsigned_abs();
-        self.hash == other.hash || distance < self.slack.saturating_add(other.slack)
+    /// No hash outlasts the rounding of float32, so the first dates and the sum stand in for it there.
+    fn agrees(&self, other: &Self) -> bool {
+        let slack = self.slack.saturating_add(other.slack);
+        let distance = |a: i64, b: i64| a.wrapping_sub(b).unsigned_abs();
+        self.hash == other.hash
+            || distance(self.sum, other.sum) < slack.saturating_mul(self.len)
+                && self.first.iter().zip(&other.first).all(|(a, b)| distance(*a, *b) <= slack)
     }
 }
 
@@ -153,7 +165,7 @@ impl Unkept {
         for (name, own) in new.times.iter().filter(|it| !lies_along(it.0, dim)) {
             // Some earlier steps may have come without dates.
             ensure!(
-                self.times.get(name).is_none_or(|due| due.len != own.len || due.agrees(*own)),
+                self.times.get(name).is_none_or(|due| due.len != own.len || due.agrees(own)),
                 Invalid,
                 "it has other dates along {:?}; store it as another array, {ASSUME_SAME}",
                 dim_of(name)
@@ -190,11 +202,11 @@ impl Unkept {
         Ok(())
     }
 
-    /// Takes the dates of a region that has replaced every step along their dimension.
+    /// Takes the dates of a region that has replaced every cell.
     pub fn replace_times(&mut self, region: &Self) {
         for (name, own) in &region.times {
             if let Some(due) = self.times.get_mut(name).filter(|due| due.len == own.len) {
-                *due = *own;
+                due.clone_from(own);
                 self.dates.extend(region.dates.get(name).map(|span| (name.clone(), *span)));
             }
         }
@@ -211,8 +223,8 @@ impl Unkept {
         }
         for (name, own) in new.times {
             if self.times.len() < limits::COORDS || self.times.contains_key(&name) {
-                let earlier = self.times.get(&name).filter(|_| lies_along(&name, dim));
-                self.times.insert(name, earlier.map_or(own, |it| it.then(own)));
+                let earlier = self.times.remove(&name).filter(|_| lies_along(&name, dim));
+                self.times.insert(name, earlier.unwrap_or_default().then(own));
             }
         }
         for (name, [first, last]) in new.dates {
