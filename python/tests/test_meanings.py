@@ -320,6 +320,8 @@ def test_plain_hours_are_not_added_as_days(client: halocline.Client) -> None:
         hours * (1 / 24),
         hours // 24 + 0.5,
         hours * 60 / 1440,
+        np.floor(hours / 24) + 0.5,
+        abs(-(hours / 24)).fillna(0).clip(0, 9),
         hours.astype("float32") * (1 / 24),
         (hours / 24).cumsum("run").assign_attrs(units="days"),
         stored(0.5, "day"),
@@ -327,6 +329,15 @@ def test_plain_hours_are_not_added_as_days(client: halocline.Client) -> None:
     ):
         assert (date + lead).values == 1.5
     assert (hours + stored(1, "days")).values == 13
+
+
+def test_a_conversion_counts_only_since_the_units_were_given(client: halocline.Client) -> None:
+    cell = client.put(fresh(), xr.DataArray([3600.0], dims="run"))
+    date = cell.assign_attrs(units="hours since 2000-01-01")
+    minutes = (cell.assign_attrs(units="seconds") / 60).assign_attrs(units="minutes")
+    with pytest.raises(halocline.Invalid, match="count time differently"):
+        (date + minutes).compute()
+    assert (date + minutes / 60).values == 3601
 
 
 def test_any_multiple_of_hours_is_in_hours(client: halocline.Client) -> None:

@@ -21,18 +21,21 @@ use crate::{
     value::Value,
 };
 
-/// What a function of one array multiplies it by, if it only scales, shifts or casts it.
+/// What a function of one array multiplies it by, if it scales it or keeps its units.
 fn factor_of(map: &Map) -> Option<f64> {
     let number = |bytes: Scalar| match map.input {
         DType::Float64 => f64::from_le_bytes(bytes),
         DType::Float32 => f32::from_bits(u64::from_le_bytes(bytes) as u32).into(),
         _ => u64::from_le_bytes(bytes) as f64,
     };
+    use Function::{Abs, Add, Cast, FillNa, Maximum, Minimum, Named, Negative, Subtract};
+    let roundings = ["floor", "ceil", "rint", "trunc"];
     match (map.function, &map.constants[..]) {
-        (Function::Cast(_) | Function::Add | Function::Subtract, _) => Some(1.0),
+        (Cast(_) | Add | Subtract | Negative | Abs | Minimum | Maximum | FillNa, _) => Some(1.0),
+        (Named { name, .. }, _) if roundings.contains(&&*name) => Some(1.0),
         (Function::Multiply, &[None, Some(by)] | &[Some(by), None]) => Some(number(by)),
         (Function::Divide, &[None, Some(by)]) => Some(1.0 / number(by)),
-        (Function::Named { name, .. }, &[None, Some(by)]) if &*name == "floor_divide" => {
+        (Named { name, .. }, &[None, Some(by)]) if &*name == "floor_divide" => {
             Some(1.0 / number(by))
         }
         _ => None,
@@ -113,7 +116,7 @@ impl Lowering<'_> {
             let (Action::Map(map), &[input]) = (&operator.action, &operator.inputs[..]) else {
                 return None;
             };
-            Some((input, factor * factor_of(map)?))
+            Some((input, factor * factor_of(map)?)).filter(|_| !self.relabelled.contains(&id))
         };
         let factors = successors(Some((added.operator, 1.0)), undo).map(|(_, factor)| factor);
         times.labels.scale().check_added(&added.labels.scale(), factors)

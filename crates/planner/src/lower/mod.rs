@@ -36,7 +36,7 @@ use self::broadcast::Argument;
 pub use self::{expect::coord_hash, functions::BinaryOp, regrid::List, senses::kept_by};
 use crate::{
     Source,
-    graph::{Frame, Graph},
+    graph::{Frame, Graph, Id},
     grids::Site,
     inline,
     labels::Described,
@@ -60,7 +60,8 @@ pub fn lower(
     };
     let opened: Vec<_> = sources.iter().enumerate().map(read).collect::<Result<_>>()?;
     let mut current = opened[0].clone();
-    let mut lowering = Lowering { graph, sources, opened, results: Vec::new(), values_bytes: 0 };
+    let (results, relabelled) = (Vec::new(), BTreeSet::new());
+    let mut lowering = Lowering { graph, sources, opened, results, values_bytes: 0, relabelled };
     let (used, mut counted) =
         (BTreeSet::from_iter(steps.iter().flat_map(used_by)), BTreeSet::new());
     lowering.opened.iter().for_each(|source| _ = source.labels.unshared_bytes(&mut counted));
@@ -146,6 +147,8 @@ struct Lowering<'a> {
     /// Each step's so far, if another step uses it. Each may have its own copy of the labels.
     results: Vec<Option<Value>>,
     values_bytes: usize,
+    /// The operators whose cells have been given `units`, which hold whatever came before.
+    relabelled: BTreeSet<Id>,
 }
 
 impl Lowering<'_> {
@@ -211,10 +214,13 @@ impl Lowering<'_> {
             Step::Clip { min, max } => self.clip(input, min.as_ref(), max.as_ref()),
             Step::Rename { names } => relabel::rename(input, names),
             Step::DropVars { names } => relabel::drop_vars(input, names),
-            Step::AssignAttrs { attrs } => Ok(relabel::with_attrs(input, |own| {
-                own.extend(attrs.clone());
-                Labels::drop_packing(own);
-            })),
+            Step::AssignAttrs { attrs } => {
+                self.relabelled.extend(attrs.contains_key("units").then_some(input.operator));
+                Ok(relabel::with_attrs(input, |own| {
+                    own.extend(attrs.clone());
+                    Labels::drop_packing(own);
+                }))
+            }
             Step::DropAttrs {} => Ok(relabel::with_attrs(input, Attrs::clear)),
             Step::KeepAttrs { of } => match self.argument(of)? {
                 Argument::Array(earlier) => Ok(relabel::keep_attrs(input, &earlier)),
