@@ -136,28 +136,32 @@ async fn a_founder_rolled_back_to_when_it_was_alone_does_not_elect_itself() {
 #[tokio::test(start_paused = true)]
 async fn a_blackout_while_the_leader_is_drained_still_ends_in_an_election() {
     let mut held_alone = false;
-    // Runs differ, and in a few no moment is such a one. Those go through the moments again.
-    for (nth, moment) in (0..40).cycle().take(4 * 40).enumerate() {
-        if nth >= 40 && held_alone {
-            break;
-        }
+    // Runs differ, so the last blackout waits for that very entry.
+    for moment in (0..40).map(Some).chain([None]) {
         let mut rig = Rig::founded(20, 7).await;
         let ranks = rig.by_rank().await;
         let (leader, version) = (ranks[0], rig.create("sst", &ranks[1..4]).await);
         let addr = rig.machines[leader].addr().to_owned();
         rig.net.set_faults(NetFaults { delay: seconds(1) / 10, ..NetFaults::default() });
         rig.node(leader).set_desired_state(&addr, DesiredState::Drain).await.unwrap();
-        sleep(seconds(moment) / 25).await;
+        let id = rig.node(leader).me().id;
+        sleep(seconds(moment.unwrap_or(0)) / 25).await;
+        while moment.is_none() && rig.node(leader).logs_as_voter(id) {
+            sleep(seconds(1) / 1000).await;
+            // The nodes do all that is due now, while the clock stands still.
+            for _ in 0..100 {
+                tokio::task::yield_now().await;
+            }
+        }
         rig.machines.iter().for_each(|other| rig.net.block(&addr, other.addr()));
         sleep(seconds(1) / 4).await;
-        let id = rig.node(leader).me().id;
         let holders = ranks[..5].iter().filter(|&&at| !rig.node(at).logs_as_voter(id));
         held_alone |= holders.eq([&leader]);
 
         rig.cut_power(0..7);
         rig.net.heal();
         rig.start_all(0..7).await;
-        assert_eq!(rig.open(ranks[1], "sst").await.unwrap(), version, "at moment {moment}");
+        assert_eq!(rig.open(ranks[1], "sst").await.unwrap(), version, "at moment {moment:?}");
     }
     assert!(held_alone, "the leader never held that entry alone");
 }
