@@ -173,9 +173,12 @@ fn cells_from_outside_are_not_judged_by_others_of_their_name_and_shape() {
 fn an_import_that_lacked_room_is_tried_again_only_with_other_files() {
     let mut state = State::with_users();
     state.set_quota("ann".into(), Some(Some(2400))).unwrap();
+    for files in ["raw", "rounded"] {
+        state.labels.put(files.as_bytes().to_vec().into(), "ann".into(), state.clock_ms);
+    }
     let import = |id, files: &str| {
         let mut job = creation(id, "a");
-        job.program.stages[0].op = Op::Import { plan: vec![Digest::of_value(&files)] };
+        job.program.stages[0].op = Op::Import { plan: vec![Digest::of(files.as_bytes())] };
         job
     };
     run_out_of_room(&mut state, import("first", "raw"), 3000);
