@@ -97,6 +97,14 @@ The rows' parts are deletion and rollback (1), votes and commits (2), placement 
 | The five testers of those fixes | Most are fixed | [hold-came-back-after-a-power-cut](hold-came-back-after-a-power-cut.md), and the files of the fixes that they tested | Converted hours need their units after a reduction, which stays since the fix ended wrong dates. An undo after a numbered restore can mix two writes |
 | Their leads on jobs in place and repeated files | Open, with a script each | | A regridded dataset's mapping, exchanged coordinates, reversed and shifted arrays, and a file that made its array or is named by a link. They were reproduced last, and no code was tried |
 
+## The last checks
+
+A tester who wrote no fix ran these on eb2e41d4, on an overloaded machine.
+
+- Of the 364 scripts of this round and the one before, 359 passed. Two meet refusals that the manual states, as on 0.4.0. Three gave no verdict, and passed when run alone. Two ran as copies whose outdated set-up an independent checker had changed. The script that needs 15 GB was left out.
+- Two records of clients' requests, with 28 faults, 733 commits and 2,368 compared reads, had no wrong cell or lost commit. Two writes of datasets took 144 s and 158 s, which passes the checker's limit of 120 s. One had lost at least four races, and the other was not traced.
+- On 300 nodes, the four jobs committed although the catalog's leader and another node were killed. All their cells were right.
+
 ## What the fixes cost
 
 Commits 640b9dfb and eb2e41d4 took turns on one 32-core machine, as release builds. Only a check in the planner changed after that.
