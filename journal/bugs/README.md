@@ -123,13 +123,16 @@ The first five rows are on the [rig](../rig.md)'s `even`, which checks an eighth
 
 ## Fault tests that were eased
 
-Three simulator scripts were eased when the fixes for repair shifted its timing. They are strict again: `a_shard_that_kills_its_replicas_fails_its_job`, which had hidden [a bug](deadly-shard-spread.md), `a_reader_or_a_referee_may_be_lost_at_any_step` and `a_dissolved_stripe_is_folded_afresh_while_its_holders_link`.
+Three simulator scripts were eased when the fixes for repair shifted its timing. `a_shard_that_kills_its_replicas_fails_its_job`, which had hidden [a bug](deadly-shard-spread.md), is strict again.
+We said that of the other two as well, but a later reader found them still looser than in 0.4.0. `a_reader_or_a_referee_may_be_lost_at_any_step` allows ten more jobs for one of its losses to occur.
+`a_dissolved_stripe_is_folded_afresh_while_its_holders_link` takes a range of tiles at its first timing, and an exact count only once the cluster has settled.
+That reader also found that `the_stretches_of_a_brick_may_be_cut_off_at_every_point` gives each of its first three cuts twenty tries. None of these three has been restored.
 Three that held only for their seeds were replaced: `a_total_that_is_asked_of_every_replica_is_still_found_once_by_each`, `the_stretches_of_a_brick_may_be_cut_off_at_every_point` and the script of quiet coordinators.
 A second reader found six more tests loosened. Five are restored. Another reader judged those as strict. The script of totals still allows a few further finders, which must find the same totals.
 That reader proposed a form that holds back only the totals and allows none. It failed on all six seeds, with 2 to 11 further finds beside 48, and spare witnesses were asked in each. Why they were asked was not established.
 
 `a_blackout_while_the_leader_is_drained_still_ends_in_an_election` once missed its case in all forty moments, and was made to repeat them. Its reader called that a rerun.
-It now adds one blackout that waits for the case, which met it in 300 runs of 300. Nobody else has read that form.
+It now adds one blackout that waits for the case, which met it in 300 runs of 300. Another reader judged that form as strict.
 
 The test of two survivors that restart together expects a second `recover`, since what it asserted was row 1.3. The changed script of row 2.2 shows little, because no wrong copy is left to link.
 
@@ -141,4 +144,6 @@ The same goes for the test of a drain's silent nodes, and for `an_import_that_la
 ## Promises that the fixes changed
 
 - Work may leave the nodes that have its source to go round a slow one, until three of them have stopped. The manual had denied that, though 0.4.0 did it. Forbidding it left a job waiting for a node that the leader misses.
+- A reader of `docs/guarantees.md` judged four more passages weaker than in 0.4.0. Fewer than three unsealed clones can split the catalog, with voters that they reach. A commit's nodes count as live if they were heard within 0.1 s of its last shard.
+  Two more kinds of setback may cost a job no attempt. A resubmit is refused once its source has been purged, which may only say what was always so.
 - Jobs with large operands may take half of `--memory`, and not a quarter, so that a small one need not wait for another user's huge one.
