@@ -10,7 +10,7 @@ use halocline_platform::Workers;
 
 /// The newest format. It rises whenever an earlier release would read a record or replay an entry
 /// differently, and the protocol must rise with it. Every earlier format can still be read.
-pub const FORMAT: u32 = 4;
+pub const FORMAT: u32 = 5;
 
 /// The mark on a node's folder, by which earlier releases know whether they can read it.
 pub trait FormatMark: Debug + Send + Sync {

@@ -9,7 +9,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// The version of the messages between nodes. Raise it when any message changes, or when an operation
 /// gives other bits. The catalog's and the engine's golden tests freeze the messages of each number.
-pub const PROTOCOL: u32 = 6;
+pub const PROTOCOL: u32 = 7;
 
 /// What every name for the TLS handshake between nodes starts with.
 pub(crate) const FAMILY: &str = "halocline/";

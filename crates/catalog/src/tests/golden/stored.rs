@@ -18,12 +18,13 @@ use crate::{
 };
 
 /// The records of each release, as its own code wrote them. The last is of the current code.
-const RELEASES: [&str; 5] = [
+const RELEASES: [&str; 6] = [
     "stored-0.1.0.txt",
     "stored-0.2.0.txt",
     "stored-0.3.0.txt",
     "stored-0.4.0.txt",
     "stored-0.5.0.txt",
+    "stored-0.6.0.txt",
 ];
 
 #[test]
