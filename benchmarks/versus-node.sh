@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Starts this machine's node of one build, for versus.py. A node that it started there before is stopped first.
+# Starts this machine's node of one build, for `python3 -m versus`. A node that it started there before is stopped first.
 # Usage: versus-node.sh FOLDER BINARY SECRETS HOST:PORT HOST:PORT,... [FLAGS OF `node`]
 set -euo pipefail
 folder=$1 binary=$2 secrets=$3 address=$4 join=$5

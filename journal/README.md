@@ -11,6 +11,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 
 | Decision | Chosen |
 |---|---|
+| [Where the time goes](where-the-time-goes.md) | At full size a job waits for its slowest machine, so the scheduler and the data path come first |
 | [Protecting an output](protection.md) | Three keepers each compute it |
 | [A node that miscalculates](miscalculation.md) | A witness repeats what one node computes, and an epoch voids kept work |
 | [A witness for the plan](plan-witness.md) | Another node plans the same request before the job is recorded |

@@ -29,6 +29,10 @@ class Node:
     process: subprocess.Popen[bytes]
     is_killed: bool = False
 
+    def limit(self, disk_rate: int, link_rate: int) -> None:
+        self.disk.panel.rate = disk_rate
+        self.link.limit(link_rate)
+
 
 @dataclass
 class Cluster:
@@ -72,8 +76,7 @@ class Cluster:
     def limited(self, disk_rate: int, link_rate: int) -> Iterator[None]:
         """Holds every node to these bytes a second meanwhile. Afterwards no disk is stalled."""
         for node in self.nodes:
-            node.disk.panel.rate = disk_rate
-            node.link.limit(link_rate)
+            node.limit(disk_rate, link_rate)
         try:
             yield
         finally:

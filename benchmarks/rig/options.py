@@ -10,9 +10,11 @@ from .faults import FAULTS
 from .jobs import JOBS, MAIN_JOBS
 
 #: A link's rate, as a multiple of that of all a node's disks.
-LINKS = {"thin": 0.25, "half": 0.5, "two-thirds": 2 / 3, "even": 1, "fat": 3}
+LINKS = {"flash": 0.1, "thin": 0.25, "half": 0.5, "two-thirds": 2 / 3, "even": 1, "fat": 3}
 #: The setting in which nothing is slowed.
 BARE = "bare"
+#: The fastest of uneven nodes must still be paused for some of the time.
+MOST_RUNNING = 0.75
 #: Small jobs, alone and then beside whole-array cumsums.
 DAY = "day"
 #: Reads of the source, the loss of two nodes, and the repair.
@@ -33,6 +35,9 @@ class Options:
     nodes: int
     disk: float
     disks: int
+    running: float
+    uneven: bool
+    deal_every: float | None
     preset: str
     shape: str | None
     chunks: str | None
@@ -82,6 +87,9 @@ def parse() -> Options:
     add("--nodes", type=int, default=12, help="the size of the cluster")
     add("--disk", type=float, default=40, help="MB/s of each disk")
     add("--disks", type=int, choices=range(1, 65), metavar="N", default=1, help="of each node")
+    add("--running", type=float, default=1, metavar="SHARE", help="of the time that a node runs")
+    add("--uneven", action="store_true", help="give the nodes unlike speeds")
+    add("--deal-every", type=float, metavar="SECONDS", help="deal those speeds afresh this often")
     add("--preset", choices=PRESETS, default="deep", help="the source's shape and chunks")
     add("--shape", help="another shape, as time=N,depth=N,lat=N,lon=N")
     add("--chunks", help="other chunks, as DIM=N,...")
@@ -105,6 +113,12 @@ def parse() -> Options:
         parser.error("the slow disks have no cache, so --warm needs --setting bare")
     if options.fault in ("slow-disk", "quarter-disk") and options.setting == BARE:
         parser.error("a bare disk has no rate to lower, so this fault needs another --setting")
+    if not (0 < options.running <= MOST_RUNNING or options.running == 1):
+        parser.error(f"--running must be above 0, and at most {MOST_RUNNING}")
+    if options.uneven and options.setting == BARE and options.running == 1:
+        parser.error("nothing is slowed, so --uneven needs another --setting, or --running")
+    if options.deal_every is not None and (not options.uneven or options.fault):
+        parser.error("--deal-every needs --uneven, and cannot go with --fault")
     if options.warm and options.second_job:
         parser.error("--second-job is timed cold, so it cannot go with --warm")
     return options

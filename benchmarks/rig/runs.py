@@ -13,6 +13,7 @@ from .faults import striking
 from .jobs import JOBS, SHORT_FILL, Job, Json
 from .network import Link
 from .options import DAY, UPKEEP, Options
+from .speeds import dealing
 from .trace import tracing
 from .upkeep import time_upkeep
 
@@ -59,6 +60,7 @@ def _make_source(cluster: Cluster, seed: int, options: Options) -> Json:
 def _conditions(cluster: Cluster, options: Options) -> Iterator[None]:
     with (
         cluster.limited(options.disk_rate, options.link_rate),
+        dealing(cluster.nodes, options),
         striking(options.fault, cluster.nodes, options.fault_after),
         tracing(cluster.nodes) if options.trace else nullcontext(),
     ):

@@ -1,0 +1,85 @@
+# Where the time goes
+
+There is one table for each full-size run. [`versus`](../benchmarks/README.md#one-build-against-another) makes them.
+
+## Release 0.5.0 (7232c914)
+
+**A running total at full size takes 7 to 11 times the hardware's limit. The typical machine has finished after a third of that, and then waits for the slowest.**
+
+### The run
+
+300 virtual machines each had two cores, 8 GiB and default settings. The array had the lab's grid: 200,000 chunks, with 20,000 along time. It held 1.23 TB, which is about as much as leaves room for
+an output, and a thirtieth of the lab. No more than 500 machines could be had.
+
+```sh
+halocline bench --shape time=20000,depth=1,lat=2560,lon=6000 --chunks time=1,lat=1280,lon=1200 --field ocean --keep sea
+```
+
+Each machine's cores, disk and link were sampled twice a second, from outside its node.
+
+The machines share their hosts with other tenants, so their speeds differ by a factor of three, and change from job to job. Their links are tunnels that use their own cores, and carried 172 MB/s.
+Each row below is one run. Every node compared its part of two cumsums with the reference: 24% of the first row's output, and 9% of the one with two nodes killed. All was exact. The others were not checked.
+
+### The limit
+
+For a cumsum, one stored copy is 2.28 GB of source and 1.05 GB of output on each machine. With all 300 at once, `dd` read and wrote 1.86 GB/s a machine, as a harmonic mean.
+
+| | Counted as | Seconds |
+|---|---|---|
+| The disks' limit | Read one copy, and write 1.25. `halocline bench` measured 1.0 s for the same | 1.9 |
+| **The hardware's limit** | An output must also reach two more nodes, by the links or by being computed there. This is the best mix that we know of: 47% computed once and sent as 8+2, and the rest computed three times into parity | **3.2** |
+| Today's design | Read three copies, and write three | 5.4 |
+
+The last two are calculated from the measured rates. Cores would need 1.0 to 2.6 s for three computations, by two timings of the kernels on other machines.
+
+### The table
+
+A stage has no barriers, so its phases overlap. A machine has finished a phase once it has moved 98% of its bytes of that kind. Times are seconds since the submit, as half / 90% / last.
+
+| Job | Took | Disks' limit, by `bench` | Reading | Writing | Substitutes | Why the last were last |
+|---|---|---|---|---|---|---|
+| cumsum | **22.9** | 1.0 | 7.3 / 11.6 / 22.2 | **7.3 / 11.6 / 22.2** | 26 | Slower machines: their hosts took 40% of their cores' time. They kept all their work |
+| cumsum, the first | 35.8 | 1.0 | 15.8 / 29.1 / 35.4 | 12.7 / 18.3 / 35.2 | 258 | More work: three machines each received about 7 GB, where the median one received 0.05 |
+| cumsum, two killed at 5 s | 33.4 | 1.0 | 7.5 / 14.6 / 29.1 | 7.4 / 14.8 / 29.7 | 52 | The fault, it seems: the last two were mostly idle, and sending went on to the end |
+| ffill | 26.6 | 1.6 | 12.3 / 19.7 / 26.2 | 14.2 / 20.0 / 26.3 | 200 | Slower machines |
+| cummax | 20.5 | 0.7 | 5.2 / 9.8 / 19.9 | 5.5 / 14.2 / 20.1 | 13 | One slower machine, and two that mostly waited |
+| smooth | 55.8 | 1.6 | 17.6 / 25.3 / 55.1 | 17.8 / 25.7 / 55.1 | 53 | Slower machines, which lost half of their cores' time |
+| mean over time | 32.4 | | 10.3 / 16.3 / 31.8 | | 36 | Not traced. There were 941 hedges |
+| cumsum with parity, forced | 116.7 | 1.0 | 63 / 91 / 112 | 66 / 92 / 114 | 137 | Slower machines. Each sent 4.8 GB, for which the links need 28 s |
+
+These are the shares of all cores' time, until 90% of the machines had finished writing.
+
+| | Computing | Messages | The node's other threads, mostly for the disk | Tunnels and the kernel | Taken by the host | Idle | The disk was busy |
+|---|---|---|---|---|---|---|---|
+| cumsum | 34% | 5% | 11% | 3% | 6% | 40% | 41% |
+| smooth | 24% | 8% | 10% | 12% | 8% | 37% | 38% |
+| cumsum with parity | 7% | 9% | 1% | 18% | 11% | 54% | 6% |
+
+Most of the cumsum's idle time is that of machines which had finished. By `job --explain`, its median node computed for 5.1 s of 7.0, waited 1.0 s for memory or a turn, 0.7 s for reads, and 0.1 s for writes.
+**The tree of totals costs nothing here:** that node waited 3 ms for others.
+
+| Single requests | Typical | Slowest 1% |
+|---|---|---|
+| Small jobs, ten a second, on an idle cluster | 0.56 s | 2.3 s |
+| The same beside a cumsum, which then took 35.6 s | 0.74 s | 5.0 s |
+| A cumsum of the last year, which is 1.8% of the array | 1.5 s | |
+| A cumsum of a region, which is 1% of the array. Its median node took 1.9 s | 8.6 s | |
+
+### Twelve machines with four cores
+
+These had the same kind of disks and links, and 5.8 GB of cells each. Answers were not checked.
+
+| Cumsum | Seconds in each run | The median node's |
+|---|---|---|
+| Default settings | 41.6, 28.8, 26.8, 45.7, 25.4, 53.5 | 11 to 16 |
+| `--sharing never`, a hidden flag | 20.3, 15.5 | 13.5, 6.7 |
+| That, and `--memory 8GiB` | 19.7, 18.0 | 6.9, 5.7 |
+
+- **Shared reading about doubles the time here, and saves almost nothing.** With it, nodes read 2.9 copies and used 5 to 7 CPU seconds a GiB. The median node waited about a fifth of its time for memory or a turn.
+- **One job's speeds become an archive's layout.** Nodes held from 4.5 to 12 GB of one array, apparently by their pace as it was made. The node with the most was often the slowest later.
+- In the two runs with 8 GiB, 26 substitutes left the job at about three times its median node.
+
+### One machine
+
+One node on 32 virtual cores, with one copy on a memory disk, scanned 16.4 GB at 2.4 GB/s with 2 threads, 7.5 with 8, and 12.7 with 32. Its CPU for a GiB doubled on the way. Part of that is the memory disk and shared cores.
+Release 0.4.0 took turns with it, and was the same within the noise.
