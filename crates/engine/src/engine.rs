@@ -54,7 +54,11 @@ impl Engine {
         });
         let (store, totals) = opening.await?;
         // A node that cannot open its store must not announce itself.
-        let catalog = Catalog::start(platform.clone(), catalog).await?;
+        let starting = Catalog::start(platform.clone(), catalog);
+        let catalog = match platform.network.catalog_runtime() {
+            Some(runtime) => runtime.spawn(starting).await.expect("a panic there aborts")?,
+            None => starting.await?,
+        };
         let local = LocalNode::new(platform, settings, catalog, store, totals);
 
         let coordinator = Coordinator::start(local.clone());

@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use halocline_core::Result;
-use tokio::time::{Instant, sleep_until};
+use tokio::{
+    runtime::Handle,
+    time::{Instant, sleep_until},
+};
 
 use crate::Inflow;
 
@@ -68,6 +71,12 @@ pub trait Network: Send + Sync + 'static {
 
     /// For this long, keeps bulk replies from queueing on the link, even if they then come a little slower.
     fn keep_queues_short(&self, _time: Duration) {}
+
+    /// The runtime that answers the catalog's calls, if it has one to itself. The catalog's own tasks
+    /// belong there too, so that no amount of cells can delay Raft or a heartbeat.
+    fn catalog_runtime(&self) -> Option<Handle> {
+        None
+    }
 }
 
 impl dyn Network {

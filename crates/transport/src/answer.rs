@@ -1,39 +1,32 @@
 //! The answering end: a task for each request, dropped if its caller gives up or goes.
 
-use std::{io, os::fd::OwnedFd, panic::AssertUnwindSafe, sync::Arc};
+use std::{io, panic::AssertUnwindSafe, sync::Arc};
 
 use bytes::Bytes;
 use futures::FutureExt;
 use halocline_platform::{Channel, Handler, MESSAGE_BYTES};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    runtime::Handle,
+};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{
     caller::IDLE,
     frame::{CALLS, Kind, Message, broken},
     link::Link,
-    socket,
 };
 
-/// Answers one peer until it goes, or the node stops serving. Its first request shows whether the
-/// connection is for urgent calls, and `socket` is a second handle by which to mark it then.
+/// Answers one peer until it goes, or the node stops serving.
 pub(crate) async fn answer(
     stream: impl AsyncRead + AsyncWrite,
-    mut socket: Option<OwnedFd>,
     handler: Arc<dyn Handler>,
+    catalog_runtime: Handle,
     serving: CancellationToken,
 ) {
-    let answerer = Arc::new(Answerer { link: Link::new(), handler });
+    let answerer = Arc::new(Answerer { link: Link::new(), handler, catalog_runtime });
     // The caller closes an idle connection first, so that no request is lost to the race.
-    let run = answerer.link.run(stream, 2 * IDLE, |message| {
-        if let Kind::Request(channel) = message.kind
-            && let Some(socket) = socket.take()
-            && channel.is_urgent(message.body.len())
-        {
-            socket::expedite(&socket);
-        }
-        answerer.receive(message)
-    });
+    let run = answerer.link.run(stream, 2 * IDLE, |message| answerer.receive(message));
     let cause = serving.run_until_cancelled(run).await;
     tracing::debug!(?cause, "a peer's connection ended");
     answerer.link.close(String::new());
@@ -42,6 +35,7 @@ pub(crate) async fn answer(
 struct Answerer {
     link: Link<DropGuard>,
     handler: Arc<dyn Handler>,
+    catalog_runtime: Handle,
 }
 
 impl Answerer {
@@ -56,9 +50,12 @@ impl Answerer {
                 if calls > CALLS {
                     return Err(broken("too many calls at once"));
                 }
-                tokio::spawn(
-                    wanted.run_until_cancelled_owned(self.clone().reply(call, channel, body)),
-                );
+                let work =
+                    wanted.run_until_cancelled_owned(self.clone().reply(call, channel, body));
+                match channel {
+                    Channel::Catalog => self.catalog_runtime.spawn(work),
+                    _ => tokio::spawn(work),
+                };
             }
             Kind::Cancel => self.link.update(|state| {
                 state.calls.remove(&call);

@@ -15,6 +15,8 @@ use halocline_core::{Result, ensure, error};
 use halocline_platform::{Channel, Inflow, InflowMeter, MESSAGE_BYTES};
 use parking_lot::Mutex;
 use tokio::{
+    io::AsyncWriteExt,
+    runtime::Handle,
     sync::{Semaphore, oneshot},
     time::{Instant, timeout},
 };
@@ -40,7 +42,7 @@ struct Route {
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Lane {
-    /// Its packets are marked at both ends, to go ahead of all others.
+    /// At both ends it runs on the catalog's runtime, and its packets go ahead of all others.
     Urgent,
     Short,
     /// A ping cannot overtake what the kernel has queued, so long requests keep out of its way.
@@ -50,6 +52,7 @@ enum Lane {
 
 pub(crate) struct Pool {
     tls: Tls,
+    pub catalog_runtime: Handle,
     connections: Mutex<HashMap<Route, Arc<Connection>>>,
     /// The addresses whose refusal has been logged.
     warned: Mutex<HashSet<String>>,
@@ -58,9 +61,9 @@ pub(crate) struct Pool {
 }
 
 impl Pool {
-    pub fn new(tls: Tls) -> Arc<Self> {
+    pub fn new(tls: Tls, catalog_runtime: Handle) -> Arc<Self> {
         let (connections, warned, inflows) = Default::default();
-        Arc::new(Self { tls, connections, warned, intake: Intake::new(), inflows })
+        Arc::new(Self { tls, catalog_runtime, connections, warned, intake: Intake::new(), inflows })
     }
 
     pub async fn call(
@@ -126,7 +129,11 @@ impl Pool {
             established: AtomicBool::new(false),
         });
         connections.insert(route.clone(), connection.clone());
-        tokio::spawn(self.clone().keep(route.clone(), connection.clone()));
+        let keeping = self.clone().keep(route.clone(), connection.clone());
+        match route.lane {
+            Lane::Urgent => self.catalog_runtime.spawn(keeping),
+            _ => tokio::spawn(keeping),
+        };
         connection
     }
 
@@ -180,7 +187,8 @@ impl Connection {
                 awaited_since = is_arriving.then_some(now);
             }
         };
-        let stream = timeout(HANDSHAKE, tls.connect(socket)).await??;
+        let mut stream = timeout(HANDSHAKE, tls.connect(socket)).await??;
+        stream.write_u8((route.lane == Lane::Urgent).into()).await?;
         self.established.store(true, Relaxed);
         tokio::select! {
             cause = self.link.run_metered(stream, IDLE, |it| self.receive(it), meter) => Ok(cause),

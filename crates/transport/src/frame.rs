@@ -1,5 +1,6 @@
 //! The wire format: messages, cut into frames that interleave.
 //!
+//! The caller begins with one byte, which is 1 if the connection is for urgent calls. All else is frames.
 //! A frame is a kind (1 byte), a call's number (8), the bytes of the message that are still to
 //! come (4), and then the first [`FRAME_BYTES`] of those. Numbers are little-endian.
 

@@ -4,6 +4,7 @@
 //! - A [`Transport`] makes calls. It keeps at most four connections to a peer: for bulk data, for
 //!   other long requests, for the catalog, and for the rest. Each is made on first use and closed
 //!   when idle.
+//! - The catalog's calls are answered on a runtime of their own, which also carries the urgent ones.
 //! - [`Transport::serve`] answers peers, and passes other connections on as [`Clients`].
 
 mod answer;
@@ -30,7 +31,7 @@ use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use halocline_core::{Result, error};
 use halocline_platform::{Channel, Handler, Inflow, Network};
-use tokio::{net::TcpListener, time::Instant};
+use tokio::{net::TcpListener, runtime::Handle, time::Instant};
 
 use caller::Pool;
 pub use certificate::Certificate;
@@ -59,16 +60,17 @@ impl Transport {
         secrets: &Secrets,
         advertise: &str,
         public: Option<Certificate>,
+        catalog_runtime: Handle,
     ) -> Result<Arc<Self>> {
         let tls = Tls::new(secrets, advertise, public)?;
-        let pool = Pool::new(tls.clone());
+        let pool = Pool::new(tls.clone(), catalog_runtime);
         Ok(Arc::new(Self { advertise: advertise.to_owned(), tls, pool, handler: OnceLock::new() }))
     }
 
     /// Answers peers with `handler`, until the result is dropped. Call it once.
     pub fn serve(&self, socket: TcpListener, handler: Arc<dyn Handler>) -> Clients {
         assert!(self.handler.set(Arc::downgrade(&handler)).is_ok(), "a transport serves once");
-        listener::listen(socket, self.tls.clone(), handler)
+        listener::listen(socket, self.tls.clone(), handler, self.pool.catalog_runtime.clone())
     }
 }
 
@@ -96,6 +98,10 @@ impl Network for Transport {
 
     fn keep_queues_short(&self, time: Duration) {
         self.pool.intake.narrow_for(time);
+    }
+
+    fn catalog_runtime(&self) -> Option<Handle> {
+        Some(self.pool.catalog_runtime.clone())
     }
 
     fn last_heard(&self, addr: &str) -> Option<Instant> {

@@ -3,13 +3,14 @@
 //! Clients get at most three quarters of the files that the process may open. With none left, the
 //! node could neither open its bricks nor accept its peers, who would take its port for closed.
 
-use std::{collections::VecDeque, io, net::SocketAddr, os::fd::AsFd, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use halocline_platform::Handler;
 use rustix::process::{Resource, getrlimit};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
+    runtime::Handle,
     sync::{Semaphore, mpsc},
     task::yield_now,
     time::{Instant, sleep, timeout},
@@ -67,9 +68,14 @@ impl Clients {
     }
 }
 
-pub(crate) fn listen(socket: TcpListener, tls: Tls, handler: Arc<dyn Handler>) -> Clients {
+pub(crate) fn listen(
+    socket: TcpListener,
+    tls: Tls,
+    handler: Arc<dyn Handler>,
+    catalog_runtime: Handle,
+) -> Clients {
     let ((clients, arrivals), serving) = (mpsc::channel(1), CancellationToken::new());
-    let door = Arc::new(Door { tls, handler, clients, serving: serving.clone() });
+    let door = Arc::new(Door { tls, handler, catalog_runtime, clients, serving: serving.clone() });
     let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
     let slots = Arc::new(Semaphore::new(SERVED.min(files / 2)));
     let free_slots = slots.clone();
@@ -81,6 +87,7 @@ pub(crate) fn listen(socket: TcpListener, tls: Tls, handler: Arc<dyn Handler>) -
 struct Door {
     tls: Tls,
     handler: Arc<dyn Handler>,
+    catalog_runtime: Handle,
     clients: mpsc::Sender<(ClientStream, SocketAddr)>,
     serving: CancellationToken,
 }
@@ -128,14 +135,7 @@ impl Door {
                 (Visitor::Client, stream) => Either::Right(Box::new(stream)),
                 (Visitor::Peer, stream) => {
                     socket::tune(stream.get_ref().0, start.elapsed());
-                    let socket = stream.get_ref().0.as_fd().try_clone_to_owned().ok();
-                    tokio::spawn(answer(
-                        stream,
-                        socket,
-                        self.handler.clone(),
-                        self.serving.clone(),
-                    ));
-                    return Ok(());
+                    return self.admit_peer(stream).await;
                 }
             }
         } else if from.ip().to_canonical().is_loopback() {
@@ -144,6 +144,18 @@ impl Door {
             return refuse_plain(socket).await;
         };
         self.clients.send((client, from)).await.map_err(|_| io::ErrorKind::BrokenPipe.into())
+    }
+
+    async fn admit_peer(&self, mut stream: TlsStream<TcpStream>) -> io::Result<()> {
+        let (mut runtime, is_urgent) = (Handle::current(), stream.read_u8().await? == 1);
+        if is_urgent {
+            runtime = self.catalog_runtime.clone();
+            socket::expedite(stream.get_ref().0);
+            socket::move_to(&runtime, stream.get_mut().0)?;
+        }
+        let (handler, serving) = (self.handler.clone(), self.serving.clone());
+        runtime.spawn(answer(stream, handler, self.catalog_runtime.clone(), serving));
+        Ok(())
     }
 }
 
@@ -184,6 +196,7 @@ mod tests {
         let door = Door {
             tls,
             handler: Arc::new(Unreachable),
+            catalog_runtime: Handle::current(),
             clients,
             serving: CancellationToken::new(),
         };

@@ -10,6 +10,7 @@ use std::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::{
     net::TcpStream,
+    runtime::Handle,
     time::{Instant, sleep, timeout},
 };
 
@@ -51,6 +52,13 @@ pub(crate) async fn until_shut(port: SocketAddr) -> io::Error {
             }
         }
     }
+}
+
+/// Has another runtime watch a socket, in place of the one that accepted it.
+pub(crate) fn move_to(runtime: &Handle, socket: &mut TcpStream) -> io::Result<()> {
+    let _entered = runtime.enter();
+    *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+    Ok(())
 }
 
 /// Sets the socket's options. If the kernel refuses one, the link still works, but more slowly.

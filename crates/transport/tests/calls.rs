@@ -18,6 +18,7 @@ use rustls::{
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
+    runtime::{Builder, Handle},
     sync::{mpsc, oneshot},
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
@@ -54,8 +55,12 @@ impl Node {
     }
 
     fn on(secrets: &Secrets, socket: TcpListener) -> Self {
+        Self::with_runtime(secrets, socket, Handle::current())
+    }
+
+    fn with_runtime(secrets: &Secrets, socket: TcpListener, catalog_runtime: Handle) -> Self {
         let addr = socket.local_addr().unwrap().to_string();
-        let transport = Transport::new(secrets, &addr, None).unwrap();
+        let transport = Transport::new(secrets, &addr, None, catalog_runtime).unwrap();
         let (report, hanging) = mpsc::unbounded_channel();
         let clients = transport.serve(socket, Arc::new(Echo(report)));
         Self { addr, transport, clients, hanging }
@@ -73,6 +78,26 @@ fn secrets() -> Secrets {
 async fn pair() -> (Node, Node) {
     let secrets = secrets();
     (Node::start(&secrets).await, Node::start(&secrets).await)
+}
+
+#[test]
+fn the_catalogs_calls_are_answered_while_all_other_tasks_stand_still() {
+    let catalog = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    // This one runs only within `block_on`.
+    let cells = Builder::new_current_thread().enable_all().build().unwrap();
+    let secrets = secrets();
+    let [a, b] = [(); 2].map(|()| {
+        cells.block_on(async {
+            let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            Node::with_runtime(&secrets, socket, catalog.handle().clone())
+        })
+    });
+    let beat = async || {
+        let call = a.transport.call(&b.addr, Channel::Catalog, "beat".into());
+        tokio::time::timeout(Duration::from_secs(60), call).await.unwrap().unwrap()
+    };
+    assert_eq!(cells.block_on(beat()), "beat");
+    assert_eq!(catalog.block_on(beat()), "beat");
 }
 
 #[derive(Debug)]

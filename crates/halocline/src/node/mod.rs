@@ -25,12 +25,14 @@ use halocline_catalog::{ARBITER, Catalog};
 use halocline_core::{Digest, ErrorKind, check_name, limits};
 use halocline_engine::{Engine, Rims, Sharing, Striping};
 use halocline_outside::{Gateway, Locations};
+use halocline_platform::real::CATALOG_THREAD;
 use halocline_transport::{Secrets, Transport};
 pub(crate) use permit::Permit;
 pub use settings::Settings;
 pub(crate) use settings::duration;
 use tokio::{
     net::{TcpListener, TcpSocket},
+    runtime::{Builder, Handle, Runtime},
     time::timeout,
 };
 
@@ -80,14 +82,11 @@ pub fn run(options: &Options) -> Result<()> {
     log::start()?;
     let threads = options.settings.threads.map_or_else(cores, |threads| threads as usize);
     // These threads only pass messages. Cells are computed on the platform's workers.
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads((threads / 2).clamp(1, 4))
-        .on_thread_park(idle::trim_thread)
-        .enable_all()
-        .build()?;
+    let runtime = start_runtime("messages", (threads / 2).max(1))?;
+    let catalog_runtime = start_runtime(CATALOG_THREAD, (threads / 2).clamp(1, 4))?;
     let result = runtime.block_on(async {
         let (mut interrupt, catalog) = (Interrupt::catch()?, OnceCell::new());
-        let mut serving = pin!(serve(options, threads, &catalog));
+        let mut serving = pin!(serve(options, threads, catalog_runtime.handle(), &catalog));
         if let Ok(ended) = interrupt.or(&mut serving).await {
             return ended;
         }
@@ -100,14 +99,27 @@ pub fn run(options: &Options) -> Result<()> {
     });
     // A node survives a crash at any moment, so there is nothing to flush.
     runtime.shutdown_background();
+    catalog_runtime.shutdown_background();
     result
 }
 
-async fn serve(options: &Options, threads: usize, started: &OnceCell<Catalog>) -> Result<()> {
+fn start_runtime(name: &str, threads: usize) -> io::Result<Runtime> {
+    let mut builder = Builder::new_multi_thread();
+    builder.thread_name(name).worker_threads(threads).on_thread_park(idle::trim_thread);
+    builder.enable_all().build()
+}
+
+async fn serve(
+    options: &Options,
+    threads: usize,
+    catalog_runtime: &Handle,
+    started: &OnceCell<Catalog>,
+) -> Result<()> {
     let secrets = Arc::new(Secrets::load(&options.secrets)?);
     let (mut catalog, engine) = (options.catalog(&secrets)?, options.engine(threads));
     let plain_http = options.settings.allows_plain_http()?;
-    let transport = Transport::new(&secrets, &catalog.advertise, options.settings.certificate()?)?;
+    let (advertise, certificate) = (&catalog.advertise, options.settings.certificate()?);
+    let transport = Transport::new(&secrets, advertise, certificate, catalog_runtime.clone())?;
     let mut folders = format::MarkedFolders::default();
     let prepare = |dir: &Path| match prepare(dir) {
         Ok(folder) => {

@@ -23,7 +23,7 @@ use nix::sys::{
     time::TimeValLike,
 };
 
-pub use self::folders::mount_of;
+pub use self::{folders::mount_of, workers::CATALOG_THREAD};
 use crate::{Arbiter, Host, Network, Platform, Usage, disks};
 
 /// The unit in which Linux counts a process's reads from disk.

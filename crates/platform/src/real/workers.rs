@@ -23,6 +23,9 @@ const NICENESS: i32 = 5;
 /// With one share for all, a fair queue is first in, first out.
 const IO_SHARE: Share = Share::outside_jobs(0);
 
+/// The name of the threads that run the catalog. Their disk tasks queue behind no one else's.
+pub const CATALOG_THREAD: &str = "catalog";
+
 pub(super) struct Threads {
     /// Computes for large jobs.
     compute: Arc<Pool>,
@@ -30,6 +33,7 @@ pub(super) struct Threads {
     /// others, and gives them about three quarters of a contended core.
     small: Arc<Pool>,
     io: Arc<Pool>,
+    catalog_io: Arc<Pool>,
     disks: Vec<DiskThreads>,
     /// Set once a folder has been locked, before any task runs.
     windows: OnceLock<Arc<Windows>>,
@@ -66,6 +70,7 @@ impl Threads {
             small: Pool::new("small", cores.max(1), None),
             // A machine may run a thousand small nodes, and allow 32,768 threads in all.
             io: Pool::new("io", (8 * cores).clamp(12, 128), None),
+            catalog_io: Pool::new("catalog-io", 12, None),
             disks: (0..disks).map(disk).collect(),
             windows: OnceLock::new(),
             meter: DiskMeter::new(disks),
@@ -134,7 +139,8 @@ impl Workers for Threads {
     }
 
     fn spawn_io(&self, task: Task) {
-        self.io.spawn(IO_SHARE, task);
+        let is_catalog = thread::current().name() == Some(CATALOG_THREAD);
+        if is_catalog { &self.catalog_io } else { &self.io }.spawn(IO_SHARE, task);
     }
 
     fn spawn_disk(&self, disk: usize, share: Share, task: Task) {
@@ -256,6 +262,18 @@ mod tests {
         let waiting = workers.compute(IO_SHARE, move || threads.lend_core(|| receiver.recv()));
         workers.compute(IO_SHARE, move || sender.send(7)).await.unwrap();
         assert_eq!(waiting.await, Ok(7));
+    }
+
+    #[test]
+    fn the_catalog_does_not_wait_for_others_calls_to_the_disk() {
+        let (threads, gate) = (Threads::new(1, 1), Arc::new(Mutex::new(())));
+        let (_shut, (sender, written)) = (gate.lock(), mpsc::channel());
+        for gate in std::iter::repeat_n(gate.clone(), threads.io.most) {
+            threads.spawn_io(Box::new(move || drop(gate.lock())));
+        }
+        let write = move || threads.spawn_io(Box::new(move || sender.send(()).unwrap()));
+        thread::Builder::new().name(CATALOG_THREAD.into()).spawn(write).unwrap();
+        written.recv_timeout(Duration::from_secs(60)).unwrap();
     }
 
     #[tokio::test]
