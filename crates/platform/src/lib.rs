@@ -48,7 +48,7 @@ pub trait Host: Send + Sync + 'static {
     /// A random number, fit for secrets on a real machine.
     fn random(&self) -> u64;
 
-    /// The machine's memory, most of which its page cache can use.
+    /// The machine's memory, within any limit on this process. The page cache can use most of it.
     fn memory_bytes(&self) -> u64 {
         u64::MAX
     }

@@ -17,7 +17,7 @@ use super::{
     process::Process,
     ready,
 };
-use crate::node::{Permit, Settings, cores, origin};
+use crate::node::{Permit, Settings, cores, default_memory, origin};
 
 /// Five nodes hold the catalog, so that it survives the loss of any two.
 const VOTERS: usize = 5;
@@ -242,7 +242,9 @@ impl Launch<'_> {
         let mut settings = self.remembered.settings.clone();
         // Twice a fair share, so that a busy node can use the cores that others leave idle.
         let share = (2 * cores()).div_ceil(self.addresses.len()).min(cores());
-        settings.threads.get_or_insert(share as u32);
+        let threads = *settings.threads.get_or_insert(share as u32);
+        let own_bytes = halocline_platform::real::memory_bytes() / self.addresses.len() as u64;
+        settings.memory.get_or_insert(default_memory(own_bytes, threads as usize));
         let mut command = Command::new(self.binary);
         command.arg("node").arg("--dir").arg(Process::new(self.dir, index).dir);
         command.arg("--secrets").arg(secrets_dir(self.dir));

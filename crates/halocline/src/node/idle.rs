@@ -16,14 +16,14 @@ use mimalloc::sys::mi_option_purge_delay;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::{sleep, timeout};
 
+use super::settings::EMPTY_NODE_BYTES;
+
 const PERIOD: Duration = Duration::from_secs(10);
 /// Less CPU time than this in a period is no more than heartbeats take.
 const QUIET: Duration = Duration::from_millis(500);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A node is short of memory once it is this near its limit, since it grows on for a while.
 const LEAST_MARGIN_BYTES: u64 = 80 << 20;
-/// The most that a node takes with no work and nothing stored.
-const EMPTY_NODE_BYTES: u64 = 100 << 20;
 
 /// Raised to ask every thread to give back what it has freed.
 static ROUND: AtomicU64 = AtomicU64::new(0);

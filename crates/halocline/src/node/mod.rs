@@ -25,11 +25,11 @@ use halocline_catalog::{ARBITER, Catalog};
 use halocline_core::{Digest, ErrorKind, check_name, limits};
 use halocline_engine::{Engine, Rims, Sharing, Striping};
 use halocline_outside::{Gateway, Locations};
-use halocline_platform::real::CATALOG_THREAD;
+use halocline_platform::real::{CATALOG_THREAD, memory_bytes};
 use halocline_transport::{Secrets, Transport};
 pub(crate) use permit::Permit;
 pub use settings::Settings;
-pub(crate) use settings::duration;
+pub(crate) use settings::{default_memory, duration};
 use tokio::{
     net::{TcpListener, TcpSocket},
     runtime::{Builder, Handle, Runtime},
@@ -70,9 +70,6 @@ pub struct Options {
 
 /// The file that a removed node leaves in its folder, so that `up` does not start it again.
 pub(crate) const REMOVED: &str = "removed";
-
-/// The default memory grows with the threads, so that each has a brick to work on, with its tables.
-const THREAD_MEMORY_BYTES: u64 = 256 << 20;
 
 /// How long a node that is told to stop may take to hand over its work and finish its requests.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -146,15 +143,15 @@ async fn serve(
     let locations = options.settings.locations.as_deref().map(Locations::load).transpose()?;
     let gateway = Gateway::new(&locations.unwrap_or_default(), threads)?;
     tokio::spawn(folders.scrub(engine.scrub_interval));
-    let memory_bytes = engine.memory_bytes;
+    let memory = engine.memory_bytes;
     let engine = Engine::start(platform, Arc::new(gateway.clone()), catalog, engine).await?;
     let clients = transport.serve(socket, Arc::new(engine.clone()));
     let (dir, simd) = (
         crate::output::join(options.dir.iter().map(|it| it.display()), ", "),
         halocline_kernels::Width::current(),
     );
-    tracing::info!(release = version(), listen = options.listen, %dir, threads, ?simd, "node started");
-    tokio::spawn(idle::watch(engine.clone(), memory_bytes));
+    tracing::info!(release = version(), listen = options.listen, %dir, threads, memory, ?simd, "node started");
+    tokio::spawn(idle::watch(engine.clone(), memory));
     let catalog = started.get_or_init(|| engine.catalog().clone());
     let rate = options.settings.request_rate.unwrap_or(limits::REQUEST_RATE);
     tokio::select! {
@@ -197,7 +194,7 @@ impl Options {
         halocline_engine::Settings {
             memory_bytes: settings
                 .memory
-                .unwrap_or(default.memory_bytes.max(threads as u64 * THREAD_MEMORY_BYTES)),
+                .unwrap_or_else(|| default_memory(memory_bytes(), threads)),
             brick_bytes: settings.brick_bytes,
             compress: settings.no_compress != Some(true),
             scrub_interval: settings.scrub_interval.unwrap_or(default.scrub_interval),

@@ -8,11 +8,24 @@ use halocline_outside::Locations;
 use halocline_transport::Certificate;
 use serde::{Deserialize, Serialize};
 
+/// The most that a node takes with no work and nothing stored.
+pub(super) const EMPTY_NODE_BYTES: u64 = 100 << 20;
+/// With this much for each thread, jobs seldom wait for memory.
+const THREAD_MEMORY_BYTES: u64 = 1 << 30;
+const LEAST_DEFAULT_MEMORY_BYTES: u64 = 64 << 20;
+
+/// The `--memory` of a node that has `own_bytes` to itself. With the program, it takes half. The rest
+/// is for the catalog and the page cache.
+pub(crate) fn default_memory(own_bytes: u64, threads: usize) -> u64 {
+    let most = threads as u64 * THREAD_MEMORY_BYTES;
+    (own_bytes / 2).saturating_sub(EMPTY_NODE_BYTES).clamp(LEAST_DEFAULT_MEMORY_BYTES, most)
+}
+
 /// How a node is tuned. What is left out takes its default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, clap::Args, Serialize, Deserialize)]
 #[command(next_help_heading = "Node settings")]
 pub struct Settings {
-    /// Memory for cells on each node, such as 2GiB [default: 512MiB, or 256MiB a thread]
+    /// Memory for cells on each node, such as 2GiB [default: half of what the node has, up to 1GiB a thread]
     #[arg(long, value_name = "SIZE", value_parser = memory)]
     pub memory: Option<u64>,
     /// Threads that compute on each node [default: one a core; `up` shares the cores out]
@@ -228,6 +241,12 @@ mod tests {
         for slip in slips.split_whitespace() {
             assert!(Flags::try_parse_from(["node", slip]).is_err(), "{slip}");
         }
+    }
+
+    #[test]
+    fn the_default_memory_fits_the_machine_and_its_threads() {
+        let mib = |own_mib: u64, threads| default_memory(own_mib << 20, threads) >> 20;
+        assert_eq!([mib(512, 32), mib(8192, 2), mib(8192, 64), mib(128, 1)], [156, 2048, 3996, 64]);
     }
 
     #[test]

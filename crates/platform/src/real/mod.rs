@@ -5,6 +5,7 @@ mod cached;
 mod disk;
 mod fair;
 mod folders;
+mod memory;
 pub(crate) mod pieces;
 mod stream;
 mod windows;
@@ -23,7 +24,7 @@ use nix::sys::{
     time::TimeValLike,
 };
 
-pub use self::{folders::mount_of, workers::CATALOG_THREAD};
+pub use self::{folders::mount_of, memory::memory_bytes, workers::CATALOG_THREAD};
 use crate::{Arbiter, Host, Network, Platform, Usage, disks};
 
 /// The unit in which Linux counts a process's reads from disk.
@@ -74,10 +75,8 @@ impl Host for System {
         now_ms()
     }
 
-    #[cfg(target_os = "linux")]
     fn memory_bytes(&self) -> u64 {
-        let machine = rustix::system::sysinfo();
-        machine.totalram * u64::from(machine.mem_unit)
+        memory_bytes()
     }
 
     fn usage(&self) -> Usage {
