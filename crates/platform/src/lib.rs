@@ -8,6 +8,7 @@
 //! [`Priority`] decide when the work gets a core, the disk and the network.
 
 mod account;
+mod buffer;
 mod discards;
 mod disk;
 mod disks;
@@ -25,6 +26,7 @@ mod workers;
 use std::{sync::Arc, time::Duration};
 
 pub use account::Account;
+pub use buffer::Buffer;
 pub use discards::Discards;
 pub use disk::{Access, DIRECT_ALIGN, Disk, DiskState, File, Space, Stat, Stray};
 pub use disks::{
