@@ -77,6 +77,16 @@ impl Catalog {
         self.0.node.directives.subscribe()
     }
 
+    /// The roster's stamp when this process first registered, if it has.
+    pub fn first_incarnation(&self) -> Option<u64> {
+        self.0.node.link.registered.get().copied()
+    }
+
+    /// The stamp of [`members`](Self::members). Each registration raises it.
+    pub fn roster_stamp(&self) -> u64 {
+        self.view().members.stamp()
+    }
+
     /// Whether the newest leader that this node has heard of is the node itself.
     pub fn leads(&self) -> bool {
         self.leader().is_some_and(|leader| leader == *self.me())

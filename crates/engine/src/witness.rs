@@ -24,7 +24,7 @@ use crate::{
     crosscheck::{Canvass, Outcome, Panel, vote::QUORUM},
     local::{Peers, errand},
     timeouts,
-    wire::{GetDigest, Query, StoredTile, Suspects},
+    wire::{GetDigest, Presence, Query, StoredTile, Suspects, Vote},
 };
 
 /// The nodes that may be asked one question. Four settle any dispute, and the rest allow for nodes
@@ -56,7 +56,12 @@ impl Witnesses {
         self.answerer.get_or_init(|| Box::new(answerer));
     }
 
-    pub(crate) async fn answer(&self, GetDigest { question }: GetDigest) -> Result<Digest> {
+    pub(crate) async fn answer(&self, GetDigest { question }: GetDigest) -> Result<Vote> {
+        let hash = self.work_out(question).await?;
+        Ok(Vote { hash, presence: Presence::here(&self.catalog)? })
+    }
+
+    async fn work_out(&self, question: Query) -> Result<Digest> {
         let me = self.catalog.me();
         let request = match question {
             Query::Request(request) => request,
@@ -131,7 +136,7 @@ impl Witnesses {
         };
         // A witness reads a request by another path. If this node finds what the others did when it
         // takes that path, the request is ambiguous, and must not be able to get it named.
-        if agreed != hash && self.answer(panel.call.clone()).await? == agreed {
+        if agreed != hash && self.work_out(panel.call.question.clone()).await? == agreed {
             return Err(error!(Unavailable, "node {} has worked out {what} in two ways", me.addr));
         }
         let outvoted = ballot.dissenters(agreed);
@@ -181,7 +186,7 @@ impl Panel for Others<'_> {
         (self.nodes.len() + 1).clamp(2, QUORUM)
     }
 
-    fn ask(&self, node: Peer, _: bool) -> BoxFuture<'_, Result<Option<Digest>>> {
+    fn ask(&self, node: Peer, _: bool) -> BoxFuture<'_, Result<Option<Vote>>> {
         Box::pin(async move { Ok(Some(self.peers.call(&node, &self.call, None).await?)) })
     }
 }

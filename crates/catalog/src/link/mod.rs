@@ -53,8 +53,8 @@ pub(crate) struct Link {
     pub offered: SetOnce<Cluster>,
     /// Set once this node knows that it is the first of the seeds.
     pub founder: SetOnce<()>,
-    /// Set once the catalog knows that this node has started.
-    pub registered: SetOnce<()>,
+    /// Set to this process's first incarnation, once the catalog knows that it has started.
+    pub registered: SetOnce<u64>,
     pub memory: Mutex<Memory>,
     /// The largest size of the cluster that any greeting has reported since this node last got the
     /// list of members.

@@ -214,7 +214,7 @@ impl LocalNode {
             let incarnation = self.register().await?;
             self.adopt_format().await;
             tracing::info!(incarnation, node = %self.link.me.id, "registered");
-            self.link.registered.set(()).ok();
+            self.link.registered.set(incarnation).ok();
             // Until its first check has ended, the node's heartbeats would not count.
             let mut fitness = self.fitness.subscribe();
             let checked = async { drop(fitness.wait_for(|it| it.is_callable.is_some()).await) };

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use crate::{
     crosscheck::{Reach, probe},
     local::LocalNode,
-    wire::{ForwardPing, TaskNumber},
+    wire::{ForwardPing, Presence, Report, TaskNumber},
 };
 
 /// What a node is good for.
@@ -47,6 +47,8 @@ struct Entry {
     changed: Option<Instant>,
     /// The one that its last report cited.
     incarnation: Option<u64>,
+    /// That of the process which gave its last report.
+    presence: Presence,
     /// Whether it has ever fallen silent or restarted.
     has_stopped: bool,
     /// The last of its incarnations whose receipts the catalog has refused.
@@ -78,6 +80,7 @@ impl Roll {
             verdict: Verdict::Sound,
             changed: None,
             incarnation: None,
+            presence: Presence::default(),
             has_stopped: false,
             refused: None,
         });
@@ -143,9 +146,14 @@ impl Roll {
         Receipt { node, incarnation: self.entries[&node].incarnation.expect("it has reported") }
     }
 
+    pub fn presence(&self, node: NodeId) -> Presence {
+        self.entries.get(&node).map(|it| it.presence).unwrap_or_default()
+    }
+
     /// Notes a report. True if it shows that the node has restarted since its last.
-    pub fn note_answer(&mut self, node: NodeId, incarnation: u64, now: Instant) -> bool {
-        let entry = self.entry(node);
+    pub fn note_answer(&mut self, node: NodeId, report: &Report, now: Instant) -> bool {
+        let (entry, incarnation) = (self.entry(node), report.incarnation);
+        entry.presence = report.presence;
         let is_stale = entry.refused >= Some(incarnation);
         entry.judge(if is_stale { Verdict::Stale } else { Verdict::Sound }, now);
         let is_new = entry.incarnation.replace(incarnation).is_some_and(|last| last < incarnation);

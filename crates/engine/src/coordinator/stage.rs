@@ -67,6 +67,8 @@ struct Polling<'a> {
     driver: StageDriver<'a>,
     run: RunId,
     started: Instant,
+    /// The roster's stamp at that time.
+    stamp: u64,
     /// The stage's [`Spec`](crate::wire::Spec), serialised once for all workers.
     spec: Bytes,
     tally: Tally<'a>,
@@ -134,6 +136,7 @@ impl<'a> StageDriver<'a> {
         let (members, suspects) = (self.local.catalog.members(), spec.policy.suspects.clone());
         let poll = |(node, manifests)| (node, Poll { manifests, ..Poll::default() });
         let mut polling = Polling {
+            stamp: self.local.catalog.roster_stamp(),
             driver: self,
             run,
             started: Instant::now(),
@@ -344,7 +347,8 @@ impl Polling<'_> {
         let poll = self.polls.entry(peer.id).or_default();
         poll.awaits_setup = false;
         match heard {
-            Heard::Report(report) => {
+            Heard::Report(mut report) => {
+                report.presence = report.presence.asked_after(self.stamp);
                 costs.times.hear(peer, false);
                 self.roll_call.note_report(peer.id, Instant::now());
                 poll.seen = Some(report.revision);

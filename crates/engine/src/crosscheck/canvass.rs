@@ -18,7 +18,11 @@ use halocline_platform::Account;
 use tokio::time::{Instant, sleep};
 
 use super::vote::{Ballot, QUORUM};
-use crate::{local::Peers, timeouts, wire::Suspects};
+use crate::{
+    local::Peers,
+    timeouts,
+    wire::{Presence, Suspects, Vote},
+};
 
 /// The nodes that one question may be put to.
 pub trait Panel: Sync {
@@ -46,7 +50,7 @@ pub trait Panel: Sync {
     }
 
     /// One node's vote. None if that node is down. A spare is lent all that it needs.
-    fn ask(&self, node: Peer, is_spare: bool) -> BoxFuture<'_, Result<Option<Digest>>>;
+    fn ask(&self, node: Peer, is_spare: bool) -> BoxFuture<'_, Result<Option<Vote>>>;
 }
 
 /// One vote that this node holds.
@@ -78,6 +82,7 @@ impl Canvass<'_> {
         let (mut witnesses, mut spares) = (VecDeque::from(self.witnesses()), None);
         let (mut ballot, mut failures) = (Ballot::new(self.panel.quorum()), BTreeMap::new());
         // A witness that gave no vote may have lost its source, or restarted. It can still be a spare.
+        // One that voted before another had started can show that it still runs.
         let mut second_tries = VecDeque::new();
         // A node that is slow or overdue is not awaited, though its answer still counts.
         let (mut asked, mut awaited) = (FuturesUnordered::new(), Vec::new());
@@ -89,8 +94,13 @@ impl Canvass<'_> {
                 let is_spare = witnesses.is_empty();
                 let spare = || spares.get_or_insert_with(|| self.panel.spares().into_iter()).next();
                 let next = witnesses.pop_front().or_else(spare);
-                let Some(node) = next.or_else(|| second_tries.pop_front()) else { break };
-                asked.push(self.hear(node.clone(), is_spare).map(move |it| (it, is_spare)));
+                let second_try = || {
+                    let place = second_tries.iter().position(|it: &Peer| !ballot.is_current(it.id));
+                    second_tries.remove(place?)
+                };
+                let Some(node) = next.or_else(second_try) else { break };
+                let stamp = self.catalog.roster_stamp().max(ballot.latest_start());
+                asked.push(self.hear(node.clone(), is_spare).map(move |it| (it, is_spare, stamp)));
                 if self.catalog.hears(node.id) && !self.peers.is_slow(node.id) {
                     awaited.push(node);
                 }
@@ -104,21 +114,23 @@ impl Canvass<'_> {
             }
             tokio::select! {
                 biased;
-                Some(((node, answer), was_spare)) = asked.next() => {
+                Some(((node, answer), was_spare, stamp)) = asked.next() => {
                     awaited.retain(|peer| peer.id != node.id);
                     failures.remove(&node.id);
                     match answer {
-                        Ok(Some(vote)) => ballot.cast(node.id, vote, self.suspects),
+                        Ok(Some(Vote { hash, presence })) => {
+                            ballot.cast(node.id, presence.asked_after(stamp), hash, self.suspects)
+                        }
                         Ok(None) => {}
                         Err(cause) => drop(failures.insert(node.id, cause)),
                     }
-                    if !was_spare && !ballot.has_voted(node.id) {
+                    if !was_spare {
                         second_tries.push_back(node);
                     }
                 }
                 own = &mut own, if value.is_none() => {
                     let (own, vote) = own?;
-                    ballot.cast(self.catalog.me().id, vote, self.suspects);
+                    ballot.cast(self.catalog.me().id, Presence::THROUGHOUT, vote, self.suspects);
                     (value, patience) = (Some(own), Some(self.max_wait + 4 * started.elapsed()));
                 }
                 silent = self.overdue(&awaited, !witnesses.is_empty(), patience) => {
@@ -140,7 +152,7 @@ impl Canvass<'_> {
         witnesses
     }
 
-    async fn hear(&self, node: Peer, is_spare: bool) -> (Peer, Result<Option<Digest>>) {
+    async fn hear(&self, node: Peer, is_spare: bool) -> (Peer, Result<Option<Vote>>) {
         let answer = tokio::select! {
             biased;
             () = self.until_missed(&node) => Ok(None),

@@ -8,7 +8,7 @@ use halocline_core::{Counter, Digest, Peer, Result, error};
 use super::{Claim, CrossCheck, Panel, Reach, probe};
 use crate::{
     timeouts,
-    wire::{ForwardQuestion, GetOpinion, Opinion},
+    wire::{ForwardQuestion, GetOpinion, Opinion, Vote},
 };
 
 /// Two spare witnesses settle any dispute, and two more may have failed.
@@ -47,7 +47,7 @@ impl Panel for Checkers<'_> {
         self.crosscheck.author.standstill()
     }
 
-    fn ask(&self, node: Peer, is_spare: bool) -> BoxFuture<'_, Result<Option<Digest>>> {
+    fn ask(&self, node: Peer, is_spare: bool) -> BoxFuture<'_, Result<Option<Vote>>> {
         let (CrossCheck { run, author, account, .. }, subject) =
             (self.crosscheck, self.claim.subject.clone());
         let loan = is_spare.then(|| author.loan(&subject));

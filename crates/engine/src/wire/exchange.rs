@@ -81,8 +81,15 @@ impl fmt::Display for Subject {
 #[derive(Serialize, Deserialize)]
 pub struct Opinion {
     /// None if its disk has stalled.
-    pub vote: Option<Digest>,
+    pub vote: Option<Vote>,
     pub counts: Counters,
+}
+
+/// The hash of the value that a witness has worked out.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Vote {
+    pub hash: Digest,
+    pub presence: super::Presence,
 }
 
 /// A total or a carry.

@@ -179,6 +179,8 @@ pub enum TaskState {
 pub struct Report {
     pub revision: u64,
     pub incarnation: u64,
+    /// That of the process which cast its votes.
+    pub presence: super::Presence,
     pub tasks: BTreeMap<u32, (TaskNumber, TaskState)>,
     /// What it found for each shard that it has worked out itself. A copy is no vote.
     pub votes: BTreeMap<u32, Outline>,

@@ -6,6 +6,7 @@ mod exchange;
 mod golden;
 mod job;
 mod policy;
+mod presence;
 mod probe;
 mod reply;
 mod stripes;
@@ -19,7 +20,8 @@ use halocline_store::{Contents, Entry, Manifest};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 pub use self::{
-    cells::*, exchange::*, job::*, policy::*, probe::*, reply::encode_reply, stripes::*,
+    cells::*, exchange::*, job::*, policy::*, presence::Presence, probe::*, reply::encode_reply,
+    stripes::*,
 };
 
 pub trait Call: Clone + Into<Message> + Send + Sync + 'static {
@@ -143,7 +145,7 @@ calls! {
     Bulk ForwardQuestion { question: GetOpinion, witness: Peer } -> Option<Opinion>;
 
     /// Has a witness work out what the caller has outside any job, and give the hash.
-    Control GetDigest { question: Query } -> Digest;
+    Control GetDigest { question: Query } -> Vote;
 
     /// Asks for a run of a brick's tiles.
     Bulk GetTiles {

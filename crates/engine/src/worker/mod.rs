@@ -51,8 +51,8 @@ use crate::{
     replicator::Replicator,
     wire::{
         Assignment, EncodedCells, GetContents, GetHalo, GetImported, GetManifest, GetOpinion,
-        GetPartial, GetPooled, GetRelayed, HaloReply, HasTotal, Opinion, PackedPartial, Release,
-        Report,
+        GetPartial, GetPooled, GetRelayed, HaloReply, HasTotal, Opinion, PackedPartial, Presence,
+        Release, Report, Vote,
     },
 };
 
@@ -103,6 +103,7 @@ impl Worker {
             report.phases = run.phases(&report);
         }
         report.incarnation = self.local.incarnation()?;
+        report.presence = Presence::here(&self.local.catalog)?;
         self.local.platform.host.reached("replica.before_report");
         Ok(Some(report))
     }
@@ -172,7 +173,8 @@ impl Worker {
             Some(loan) => self.runs.join(call.run, loan)?,
             None => self.runs.wait_for(call.run).await?,
         };
-        let vote = run.outlive(self.opinions.vote(run.clone(), call)).await?;
+        let hash = run.outlive(self.opinions.vote(run.clone(), call)).await?;
+        let vote = Vote { hash, presence: Presence::here(&self.local.catalog)? };
         self.local.platform.host.reached("opinion.before_send");
         Ok(Opinion { vote: Some(vote), counts: run.take_exchange_counts() })
     }

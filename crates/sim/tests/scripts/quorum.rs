@@ -54,6 +54,33 @@ fn two_replicas_that_err_alike_are_outvoted_by_further_nodes() {
     });
 }
 
+/// The further nodes are slow, so that the emptied one is back before the second of them is asked.
+#[test]
+fn a_wrong_replica_that_is_emptied_after_its_vote_does_not_vote_again() {
+    for seed in 0..6 {
+        let cluster = five_nodes(seed, 1 << 20);
+        play(&cluster, async |client, source| {
+            let replicas @ [first, second, sound] = replicas(&cluster, &source);
+            let further = Vec::from_iter((0..5).filter(|node| !replicas.contains(node)));
+            let slow =
+                |time| further.iter().for_each(|&it| cluster.machines[it].set_disk_time(time));
+            [first, second].iter().for_each(|&node| spoil(&cluster.machines[node], "cells"));
+            slow(SECOND / 4);
+            let job = client.derive(&source, &cumsum(), "b").await.unwrap();
+            let output = halocline_core::StageId { job: job.id, index: 0 };
+            cluster.until(|| !bricks(&cluster.machines[first], output).is_empty()).await;
+            cluster.sleep(SECOND / 2).await;
+            cluster.machines[first].crash();
+            cluster.machines[first].drive().erase();
+            cluster.boot(first);
+            committed(client, job).await;
+            slow(SECOND / 1000);
+            let suspects = suspects(client).await;
+            assert!(further.iter().chain([&sound]).all(|it| !suspects.contains_key(it)));
+        });
+    }
+}
+
 #[test]
 fn two_nodes_that_err_alike_give_out_no_wrong_value() {
     let sum = json!([{"op": "sum", "dims": ["time"]}]);

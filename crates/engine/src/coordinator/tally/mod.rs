@@ -125,7 +125,7 @@ pub struct Tally<'a> {
     /// How many of those tasks ask each node first for their source.
     loans: BTreeMap<NodeId, u64>,
     /// The nodes that have found the job's cells to be invalid. That is a result like any other.
-    refusers: BTreeSet<NodeId>,
+    refusers: Ballot<()>,
     /// Those of them that had that from no other node.
     pub own_refusers: BTreeSet<NodeId>,
     /// The inputs that are lost, and since when some have been.
@@ -164,7 +164,7 @@ impl<'a> Tally<'a> {
             further_tasks: BTreeMap::new(),
             burdens: BTreeMap::new(),
             loans: BTreeMap::new(),
-            refusers: BTreeSet::new(),
+            refusers: Ballot::new(copies.min(QUORUM)),
             own_refusers: BTreeSet::new(),
             losses: None,
             headway: Headway::new(patience, now),
@@ -261,7 +261,7 @@ impl<'a> Tally<'a> {
     pub fn report(&mut self, node: NodeId, report: &Report, now: Instant) -> Result<(), Halt> {
         self.now = now;
         let verdict = self.roll.verdict(node);
-        let has_restarted = self.roll.note_answer(node, report.incarnation, now);
+        let has_restarted = self.roll.note_answer(node, report, now);
         let has_new_verdict = verdict != self.roll.verdict(node);
         self.headway.note(node, report, has_restarted, now);
         self.speeds.note(node, report, now);
@@ -289,9 +289,10 @@ impl<'a> Tally<'a> {
                     if task.state != state {
                         (task.failure, task.since) = (Some((error.clone(), Vec::new())), now);
                     }
-                    self.refusers.insert(node);
+                    self.refusers.cast(node, report.presence, (), &self.suspects);
+                    self.refusers.extend(|node| self.roll.presence(node));
                     self.own_refusers.extend((!report.was_refused).then_some(node));
-                    if self.refusers.len() >= self.copies.min(QUORUM) {
+                    if self.refusers.winner().is_some() {
                         refusal = Some(error.clone());
                     }
                 }
@@ -307,8 +308,9 @@ impl<'a> Tally<'a> {
             let mut has_news = task.state != state;
             task.state = state;
             if let Some(&vote) = report.votes.get(&index) {
-                has_news |= shard.ballot.vote_of(node) != Some(vote);
-                shard.ballot.cast(node, vote, &self.suspects);
+                has_news |= shard.ballot.vote_of(node) != Some(vote)
+                    || !shard.ballot.has_voted_in(node, report.presence);
+                shard.ballot.cast(node, report.presence, vote, &self.suspects);
             }
             if has_news || has_new_verdict {
                 self.count(index);

@@ -176,7 +176,7 @@ impl Tally<'_> {
         let is_down = |it: &&Member| !it.alive || !self.answers(it.peer.id);
         let down = || self.members.iter().filter(is_down).count();
         shard.ballot.voters().len() > 0
-            || shard.tasks.keys().any(|node| self.refusers.contains(node))
+            || shard.tasks.keys().any(|&node| self.refusers.has_voted(node))
             || shard.has_lost_stripe() && self.hopeful(shard).next().is_some() && down() < QUORUM
             || self.has_keepers_outlived_holder(shard)
             || self.is_only_slow(shard)
@@ -214,7 +214,8 @@ impl Tally<'_> {
         match &task.state {
             TaskState::Working | TaskState::Stopped => None,
             TaskState::Sealed(_) => {
-                (order.gives_vote() && !shard.ballot.has_voted(node)).then_some(false)
+                let has_voted = shard.ballot.has_voted_in(node, self.roll.presence(node));
+                (order.gives_vote() && !has_voted).then_some(false)
             }
             // It has voted, and has no copy.
             TaskState::Folded(_) => matches!(shard.decision, Decision::Agreed(_)).then_some(false),

@@ -45,6 +45,8 @@ impl Tally<'_> {
 
     /// Decides a shard, if that is possible yet.
     pub(super) fn count_votes(&mut self, index: u32) {
+        let shard = self.shards.get_mut(&index).expect("the shard is the stage's");
+        shard.ballot.extend(|node| self.roll.presence(node));
         self.shard(index).decision = self.decide(&self.shards[&index]);
     }
 
