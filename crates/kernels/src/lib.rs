@@ -22,7 +22,7 @@ mod lines;
 mod map;
 mod reduce;
 mod scan;
-mod simd;
+pub mod simd;
 mod stencil;
 pub mod tile;
 mod transpose;
@@ -38,6 +38,7 @@ pub use reduce::{Reducer, Tally};
 pub use scan::{Lane, Overflow, Scanner};
 pub use simd::Width;
 pub use stencil::{Scratch, stencil};
+pub use transpose::transpose;
 
 /// Part of every reuse key. Raise it when many kernels' cells or faces change, or when any work that
 /// an earlier release has kept may be wrong. A change to one operation needs only a new revision in

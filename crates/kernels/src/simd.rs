@@ -83,7 +83,7 @@ macro_rules! proof {
         #[doc = concat!("Proof that the CPU has ", $features, ".")]
         #[cfg(target_arch = "x86_64")]
         #[derive(Clone, Copy)]
-        pub(crate) struct $name(());
+        pub struct $name(());
 
         #[cfg(target_arch = "x86_64")]
         impl $name {
@@ -111,12 +111,13 @@ proof!(Avx512, "avx2,bmi1,bmi2,lzcnt,popcnt,avx512f,avx512bw,avx512cd,avx512dq,a
 
 /// Proof of nothing: plain code.
 #[derive(Clone, Copy)]
-pub(crate) struct Baseline;
+pub struct Baseline;
 
 /// Compiles an expression once for each width, and evaluates the current one. The pattern is bound
 /// to that width's proof. AVX-512 can be given a condition.
 ///
 /// Only code that is inlined gains, so mark all that the expression calls `#[inline(always)]`.
+#[macro_export]
 macro_rules! vectorised {
     ($(avx512 if $is_wide:expr,)? |$proof:pat_param| $work:expr) => {
         'done: {

@@ -6,7 +6,7 @@ use bytemuck::{Pod, cast_slice, cast_slice_mut};
 
 /// Transposes a matrix of `rows x columns` entries, each of `len` cells. Each side comes with the
 /// number of cells from one of its rows to the next.
-pub(crate) fn transpose<T: Pod>(
+pub fn transpose<T: Pod>(
     (from, from_pitch): (&[T], usize),
     (to, to_pitch): (&mut [T], usize),
     [rows, columns]: [usize; 2],

@@ -3,6 +3,7 @@
 //! The package makes every call through it, so failover, retries and TLS exist once. Requests and
 //! answers cross as JSON, and cells as buffers. `python/halocline/_rust.pyi` has the types.
 
+mod programs;
 mod runtime;
 
 use std::{mem::ManuallyDrop, path::PathBuf, process, sync::Arc, time::Duration};
@@ -23,6 +24,8 @@ use runtime::{exception, run};
 mod _rust {
     #[pymodule_export]
     use super::{Client, check_scale, inherit_units, record_of_mappings, until_unmoved};
+    #[pymodule_export]
+    use crate::programs::{run_program, verify_program};
 }
 
 /// One process's connections to one cluster. Many threads may use it at a time.

@@ -122,7 +122,7 @@ impl Array {
     }
 }
 
-fn compare(op: &str, a: Number, b: Number) -> bool {
+pub(crate) fn compare(op: &str, a: Number, b: Number) -> bool {
     let order = a.partial_cmp(&b);
     match op {
         "equal" => order == Some(Equal),
@@ -135,7 +135,7 @@ fn compare(op: &str, a: Number, b: Number) -> bool {
 }
 
 /// Integers wrap at 128 bits here, and at their own width when they are stored.
-fn arithmetic(op: &str, a: Number, b: Number, written_exponent: Option<f64>) -> Number {
+pub(crate) fn arithmetic(op: &str, a: Number, b: Number, written_exponent: Option<f64>) -> Number {
     if let (Integer(a), Integer(b)) = (a, b) {
         return Integer(match op {
             "add" => a + b,

@@ -30,6 +30,7 @@ mod operands;
 mod periods;
 mod plan;
 mod products;
+pub mod program;
 mod reduce;
 mod running;
 mod scan;

@@ -74,7 +74,7 @@ pub(crate) fn arity(name: &str) -> usize {
     (1..=3).find(|&count| of_floats(name, &vec![1.0; count]).is_some()).unwrap_or(0)
 }
 
-fn of_integers(name: &str, cells: &[Number]) -> Option<i128> {
+pub(crate) fn of_integers(name: &str, cells: &[Number]) -> Option<i128> {
     let floor = |a: i128, b: i128| (a * b.signum()).div_euclid(b.abs());
     Some(match (name, cells) {
         ("floor" | "ceil" | "trunc", &[Integer(a)]) => a,
@@ -87,7 +87,7 @@ fn of_integers(name: &str, cells: &[Number]) -> Option<i128> {
     })
 }
 
-fn of_floats(name: &str, cells: &[f64]) -> Option<f64> {
+pub(crate) fn of_floats(name: &str, cells: &[f64]) -> Option<f64> {
     let is_past = |a: f64, b: f64| a % b != 0.0 && (a < 0.0) != (b < 0.0);
     Some(match (name, cells) {
         ("exp", &[x]) => libm::exp(x),

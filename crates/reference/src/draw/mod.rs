@@ -5,11 +5,13 @@
 
 mod analysis;
 mod arrays;
+mod programs;
 mod statistics;
 mod steps;
 
 pub use arrays::{companions, labelled};
 use fastrand::Rng;
+pub use programs::{program, program_cells};
 use serde_json::{Value, json};
 
 use crate::{Array, Error, Sources, plan::Plan};
