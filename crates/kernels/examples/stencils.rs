@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use bytemuck::{cast_slice, cast_slice_mut};
 use halocline_core::{
-    Compensation, DType, Edge, Fold, Reach, Region, Stencil, StencilKind, Variance,
+    Compensation, DType, Edge, Field, Fold, Reach, Region, Stencil, StencilKind, Variance,
 };
 use halocline_kernels::{Generator, Scratch, Width, stencil};
 
@@ -18,15 +18,30 @@ fn main() {
     println!();
     for shape in [[16, 32, 128], [64, 4, 256], [64, 8, 128]] {
         for (name, op) in cases(&shape) {
-            report(&format!("{name}, tiles of {shape:?}"), &op, &shape);
+            report(&format!("{name}, tiles of {shape:?}"), &op, &shape, Field::Simple);
+        }
+    }
+    // No lattice holds a whole ocean in Celsius. A deep array's planes are small.
+    for shape in [[16, 32, 128], [64, 34, 29], [128, 24, 20], [256, 16, 12]] {
+        for passes in [1, 3] {
+            let name = format!("smooth Celsius, passes = {passes}, tiles of {shape:?}");
+            report(&name, &smooth(passes), &shape, Field::Ocean);
         }
     }
     let few = rolling(0, 84, Fold::Sum, 84);
-    report("rolling sum of 84, one series", &few, &[4096, 1, 1]);
+    report("rolling sum of 84, one series", &few, &[4096, 1, 1], Field::Simple);
 }
 
 fn around(axis: usize, margin: u64) -> Reach {
     Reach { axis, before: margin, after: margin, periodic: false }
+}
+
+fn plane(kind: StencilKind, margin: u64) -> Stencil {
+    Stencil { kind, reaches: vec![around(1, margin), around(2, margin)] }
+}
+
+fn smooth(passes: u64) -> Stencil {
+    plane(StencilKind::Smooth { center_weight: 1.0 }, passes)
 }
 
 fn rolling(axis: usize, width: u64, fold: Fold, min_periods: u64) -> Stencil {
@@ -54,8 +69,6 @@ fn cases(shape: &[u64; 3]) -> Vec<(String, Stencil)> {
             Stencil { kind, reaches: vec![around(axis, 1)] },
         ));
     }
-    let plane =
-        |kind, margin| Stencil { kind, reaches: vec![around(1, margin), around(2, margin)] };
     let (weights, edges) = ([0.1; 9].into(), vec![Edge::Nearest; 2]);
     cases.push((
         "3 x 3 weights".into(),
@@ -79,10 +92,7 @@ fn cases(shape: &[u64; 3]) -> Vec<(String, Stencil)> {
         ));
     }
     for passes in [1, 3] {
-        cases.push((
-            format!("smooth, passes = {passes}"),
-            plane(StencilKind::Smooth { center_weight: 1.0 }, passes),
-        ));
+        cases.push((format!("smooth, passes = {passes}"), smooth(passes)));
     }
     let reaches = vec![Reach { before: 1, ..around(0, 0) }];
     cases.push(("shift".into(), Stencil { kind: StencilKind::Shift { fill: [0; 8] }, reaches }));
@@ -94,19 +104,23 @@ fn tiles_along(axis: usize) -> u64 {
 }
 
 /// Prints the best of several passes over some tiles.
-fn report(name: &str, op: &Stencil, shape: &[u64; 3]) {
+fn report(name: &str, op: &Stencil, shape: &[u64; 3], field: Field) {
     if std::env::args().nth(1).is_some_and(|filter| !name.contains(&filter)) {
         return;
     }
     let is_reached = |axis| op.reaches.iter().any(|reach| reach.axis == axis);
     let count = |axis| if is_reached(axis) { tiles_along(axis) } else { 1 };
     let domain: Region = (0..3).map(|axis| 0..count(axis) * shape[axis]).collect();
-    let generator = Generator::new(1, &[1 << 17, 1024, 2048], 0);
+    let (map, corner) = match field {
+        Field::Simple => ([1024, 2048], [0, 400, 128]),
+        Field::Ocean => ([domain.len(1), domain.len(2)], [0; 3]),
+    };
+    let generator = Generator::new(1, &[1 << 17, map[0], map[1]], 0).with_field(field);
     let tile = |at: Vec<u64>| {
         let region: Region =
             at.iter().zip(shape).map(|(at, len)| at * len..(at + 1) * len).collect();
         let mut cells = lines(&region);
-        generator.fill(&region.plus(&[0, 400, 128]), cast_slice_mut(&mut cells));
+        generator.fill(&region.plus(&corner), cast_slice_mut(&mut cells));
         (region, cells)
     };
     let tiles: Vec<_> = Region::of_shape(&[0, 1, 2].map(count)).points().map(tile).collect();
