@@ -115,33 +115,53 @@ fn nest<T: Pod, F>(
 
 /// Converts rows of `len` cells.
 pub(super) fn rows<T: Pod, F>(
-    Loop { count, from, to }: Loop,
+    each @ Loop { count, from, to }: Loop,
     len: usize,
     cells: &[T],
     floats: &mut [F],
     convert: impl Fn(T) -> F,
 ) {
     let convert = &convert;
-    if len < VECTOR {
+    if len < 4 {
         // The sides of a halo, for which setting up a loop along each row costs more than the copy.
         for column in 0..len {
             for row in 0..count {
                 floats[row * to + column] = convert(cells[row * from + column]);
             }
         }
-        return;
-    }
-    vectorised!(|_| for row in 0..count {
-        let (cells, row) = (&cells[row * from..][..len], &mut floats[row * to..][..len]);
-        if size_of::<T>() != size_of::<F>() {
+    } else if len < VECTOR {
+        in_vectors::<4, T, F>(each, len, cells, floats, convert);
+    } else if size_of::<T>() == size_of::<F>() {
+        vectorised!(|_| in_vectors::<VECTOR, T, F>(each, len, cells, floats, convert));
+    } else {
+        vectorised!(|_| for row in 0..count {
+            let (cells, row) = (&cells[row * from..][..len], &mut floats[row * to..][..len]);
             row.iter_mut().zip(cells).for_each(|(float, &cell)| *float = convert(cell));
-            continue;
+        });
+    }
+}
+
+/// Takes each row in vectors of `N` cells, of which the last overlaps the one before it. A plain loop
+/// would become a call of `memcpy` for each row.
+#[inline(always)]
+fn in_vectors<const N: usize, T: Pod, F>(
+    Loop { count, from, to }: Loop,
+    len: usize,
+    cells: &[T],
+    floats: &mut [F],
+    convert: &impl Fn(T) -> F,
+) {
+    for row in 0..count {
+        let (cells, floats) = (&cells[row * from..][..len], &mut floats[row * to..][..len]);
+        let mut column = 0;
+        while let Some((floats, cells)) =
+            floats[column..].first_chunk_mut().zip(cells[column..].first_chunk::<N>())
+        {
+            *floats = cells.map(convert);
+            if column + N == len {
+                break;
+            }
+            column = (column + N).min(len - N);
         }
-        // The same loop could become a call of `memcpy` for each row.
-        let ((vectors, rest), (places, end)) = (cells.as_chunks(), row.as_chunks_mut::<VECTOR>());
-        for (place, cells) in places.iter_mut().zip(vectors) {
-            *place = <[T; VECTOR]>::map(*cells, convert);
-        }
-        end.iter_mut().zip(rest).for_each(|(float, &cell)| *float = convert(cell));
-    });
+    }
 }

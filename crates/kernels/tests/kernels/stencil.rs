@@ -159,6 +159,36 @@ fn smoothing_cells_that_are_close_together_matches_the_model() {
     }
 }
 
+/// A product with a rounded reciprocal differs from the quotient only there.
+#[test]
+fn means_that_are_nearly_halfway_between_two_floats_match_the_model() {
+    for seed in 0..200 {
+        let rng = &mut Rng::with_seed(seed);
+        let (center_weight, below) =
+            (pick(rng, &[1.0, 2.0, 9.0, 65535.0]), pick(rng, &[0.0, f32::NAN]));
+        let weight = center_weight + if below.is_nan() { 3.0 } else { 4.0 };
+        let (len, mut rows) = (3 * rng.u64(1..40), [const { Vec::new() }; 3]);
+        for _ in 0..len / 3 {
+            let halfway = 1.0 + f64::from(rng.u32(..1 << 24) | 1) / f64::from(1 << 24);
+            let sum = weight * halfway;
+            let (most, step) = (sum as f32, (sum.next_up() - sum) as f32);
+            rows[0].extend([-0.0, most, -0.0]);
+            rows[1].extend([
+                (sum - f64::from(most)) as f32,
+                -0.0,
+                step * pick(rng, &[-1.0, -0.0, 1.0]),
+            ]);
+            rows[2].extend([-0.0, below, -0.0]);
+        }
+        let domain = Region::of_shape(&[3, len]);
+        let mut input = Cells::blank(DType::Float32, &domain);
+        for (place, cell) in rows.concat().into_iter().enumerate() {
+            input.set_bits(place, cell.to_bits().into());
+        }
+        check(rng, &smooth([0, 1], [false; 2], 1, center_weight), &input, &[domain]);
+    }
+}
+
 #[test]
 fn rolling_windows_match_the_model() {
     check_random(1000, |rng, input| {

@@ -1,10 +1,15 @@
 //! The 5-point mean.
 //!
 //! Each plane of the two axes is gathered into a frame of missing cells, which makes the domain's
-//! edge no special case. Each pass writes one cell less of the halo than the pass before.
+//! edge no special case. Each pass writes one row less of the halo than the pass before. It takes
+//! those rows as one long run, so that vectors are full however narrow the plane is: the mean of a
+//! missing cell is missing, so the frame between them stays as it is. Only the last pass over a wide
+//! plane goes row by row, straight into the output.
 
 mod mean;
 mod narrow;
+#[cfg(target_arch = "x86_64")]
+mod widened;
 
 use std::{mem, ops::Range};
 
@@ -36,6 +41,8 @@ pub(super) struct Room {
     planes: [Buffer; 2],
     /// That of the last narrow plane, which usually suits the next.
     lattice: Lattice,
+    #[cfg(target_arch = "x86_64")]
+    widened: widened::Room,
 }
 
 /// Writes the window's inner cells after every pass.
@@ -43,8 +50,9 @@ pub(super) fn smooth(
     smooth: &Smooth,
     Source { dtype, window: Window { outer: window, inner: to, .. }, boxes }: Source,
     output: &mut [u8],
-    Room { cropped, planes, lattice }: &mut Room,
+    room: &mut Room,
 ) {
+    let Room { cropped, planes, lattice, .. } = room;
     cropped.resize_with(cropped.len().max(boxes.len()), Buffer::default);
     let pieces: Vec<Piece> = (boxes.iter().zip(cropped))
         .filter_map(|((region, cells), room)| {
@@ -57,6 +65,13 @@ pub(super) fn smooth(
     }
     if job.done == job.sheets.planes() {
         return;
+    }
+    #[cfg(target_arch = "x86_64")]
+    if let Some(fast) = widened::Widened::new(job.pass()).filter(|_| dtype == DType::Float32) {
+        let pass = |plane: &[f32], means: &mut [f32], runs| {
+            fast.run(plane, means, runs, &mut room.widened)
+        };
+        return job.run_by(pass, output, planes, |cell: f32| cell);
     }
     match dtype {
         DType::Float32 => job.run(output, planes, |cell: f32| cell),
@@ -129,12 +144,24 @@ impl Sheets {
     /// rows are a whole number of vectors apart.
     fn pitch(&self) -> usize {
         let least = self.row_len + self.stride;
-        if least > 2 * VECTOR { least.next_multiple_of(VECTOR) } else { least }
+        if least > 6 * VECTOR { least.next_multiple_of(VECTOR) } else { least }
     }
 
     /// Where the part starts in a framed plane of the box.
     fn framed(&self) -> usize {
         (self.part_rows.start + 1) * self.pitch() + self.part_cells.start
+    }
+
+    /// Whether the part's rows waste so little of their vectors that a copy would cost more.
+    fn fills_vectors(&self) -> bool {
+        let len = self.part_cells.len();
+        len >= VECTOR && 5 * len.next_multiple_of(VECTOR) <= 6 * self.pitch()
+    }
+
+    /// Whole vectors of a framed plane, from the part's first cell to its last.
+    fn span(&self) -> Range<usize> {
+        let cells = (self.part_rows.len() - 1) * self.pitch() + self.part_cells.len();
+        self.framed()..self.framed() + cells.next_multiple_of(VECTOR)
     }
 
     /// The same box, with its part wider on every side.
@@ -154,9 +181,9 @@ impl Sheets {
         self.framed().wrapping_neg() % VECTOR
     }
 
-    /// Room for a framed plane of the box.
+    /// Room for a framed plane of the box, and for the taps of a [span](Self::span) that passes it.
     fn room<'a, T: Pod>(&self, memory: &'a mut Buffer) -> &'a mut [T] {
-        &mut memory.items(self.lead() + (self.rows + 2) * self.pitch())[self.lead()..]
+        &mut memory.items(self.lead() + (self.rows + 2) * self.pitch() + 2 * VECTOR)[self.lead()..]
     }
 
     /// A framed plane of the box, all missing.
@@ -221,26 +248,46 @@ impl Job<'_> {
     fn run<T: Pod, F: Float>(
         &self,
         output: &mut [u8],
-        [first, second]: &mut [Buffer; 2],
+        planes: &mut [Buffer; 2],
         convert: impl Fn(T) -> F + Copy,
     ) {
-        let (sheets, pass, output) = (&self.sheets, self.pass(), cast_slice_mut::<_, F>(output));
-        let (mut plane, mut next) = (sheets.frame(F::MISSING, first), &mut [][..]);
-        if self.smooth.passes > 1 {
-            next = sheets.frame(F::MISSING, second);
-        }
+        let pass = self.pass();
+        self.run_by(|plane, means, runs| pass.run(plane, means, runs), output, planes, convert);
+    }
+
+    /// The same, by something that does what [`Pass::run`] does.
+    fn run_by<T: Pod, F: Float>(
+        &self,
+        mut pass: impl FnMut(&[F], &mut [F], Runs),
+        output: &mut [u8],
+        planes: &mut [Buffer; 2],
+        convert: impl Fn(T) -> F + Copy,
+    ) {
+        let (sheets, output) = (&self.sheets, cast_slice_mut::<_, F>(output));
+        let [mut plane, mut next] = planes.each_mut().map(|room| sheets.frame(F::MISSING, room));
+        let pitch = sheets.pitch();
+        let is_by_rows = sheets.fills_vectors();
+        let last = (!is_by_rows).then(|| sheets.span());
+        let spans: Vec<_> = self.early_parts().map(|it| it.span()).chain(last).collect();
         for number in self.done..sheets.planes() {
             for Piece { cells, in_box, framed } in &self.pieces {
                 let (start, runs) = in_box.locate(number);
-                let each = Loop { count: runs.count, from: runs.pitch, to: pass.pitch };
+                let each = Loop { count: runs.count, from: runs.pitch, to: pitch };
                 rows(each, runs.len, &cast_slice(cells)[start..], &mut plane[*framed..], convert);
             }
-            for part in self.early_parts() {
-                pass.run(plane, part.framed(), &mut next[part.framed()..], part.runs(pass.pitch));
+            for span in &spans {
+                let flat = Runs { count: 1, len: span.len(), pitch };
+                pass(&plane[span.start - pitch..], &mut next[span.start..], flat);
                 mem::swap(&mut plane, &mut next);
             }
             let (first, wanted) = sheets.locate_alone(number);
-            pass.run(plane, sheets.framed(), &mut output[first..], wanted);
+            let (start, output) = (sheets.framed(), &mut output[first..]);
+            if is_by_rows {
+                pass(&plane[start - pitch..], output, wanted);
+            } else {
+                let each = Loop { count: wanted.count, from: pitch, to: wanted.pitch };
+                rows(each, wanted.len, &plane[start..], output, |mean| mean);
+            }
         }
     }
 
