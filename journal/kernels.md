@@ -82,6 +82,29 @@ neither does a centre weight other than 1: they keep the float64 loop, and pay f
 The plain loop for it ran at 12 to 14. It had about 90 instructions of bounds checks and set-up for
 each row of eight vectors, so the AVX-512 one walks down columns, with one check for the plane.
 
+**Narrow planes are one long row, and each cell is widened once.** A deep array's planes are about 20 to 30 cells wide, and no lattice holds an ocean in Celsius, so most real smoothings
+took the slowest loop with vectors that were up to half empty. The mean of a missing cell is missing, so a pass can run over the frame between rows too, and leaves it as it is.
+GB/s from `--example stencils Celsius`, with halos, as the best of four runs in turn on a busy AMD EPYC:
+
+| Tiles; passes | AVX2 before | Flat rows alone | And widened once | AVX-512 before | After both |
+|---|---|---|---|---|---|
+| 16 x 32 x 128; 1 | 3.1 | 3.3 | 4.4 | 5.5 | 6.1 |
+| 64 x 34 x 29; 1 | 1.8 | 2.2 | 3.7 | 3.6 | 4.7 |
+| 128 x 24 x 20; 1 | 1.7 | 2.5 | 3.1 | 2.7 | 3.6 |
+| 128 x 24 x 20; 3 | 0.6 | 0.7 | 1.1 | 0.8 | 1.5 |
+| 256 x 16 x 12; 1 | 1.1 | 2.0 | 2.6 | 1.6 | 3.0 |
+
+On a quiet machine with only AVX2, flat rows alone gave 1.0, 1.0, 1.3 and 1.6 times the speed for those four shapes, in each of three turns. Planes on a lattice did not change.
+
+- The prototype's 2.4 times was on a Xeon, whose division is slow, and for one shape with no halos. Here gathering a plane and its sides into the frame now costs about as much as the means.
+  The sides are columns of other tiles, so each cell costs a cache line.
+- The reciprocal that was rejected above works in two parts. `fma(sum, high, sum * low)` is the rounded quotient, and takes two instructions where the prototype's correction took four.
+  Rounding `high` down keeps both parts above zero, so infinities need no mask. With one part, the test of means near a tie fails. AVX2 has no cheap table of float64, and divides.
+- Writing the last pass flat and copying its rows out lost a quarter on wide planes, so those go row by row.
+- Copying down strips of columns, to avoid `memcpy` for each row, was slower than along the rows with an overlapping last vector.
+- Iterators over each row's bands cost more than the row's two vectors: 2.7 against 4.9 for 34 x 29.
+- The same loop in plain Rust over arrays of 16 was not vectorised, and ran at 1.1 to 1.7 at every width.
+
 ## A second round
 
 The machine was very busy, and a core's speed changed by up to 1.7 times from one minute to the next, so only figures

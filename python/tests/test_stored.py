@@ -94,7 +94,7 @@ def test_nodes_that_are_upgraded_too_early_keep_their_formats(tmp_path: Path) ->
 
 
 @releases("running")
-def test_an_upgrade_finishes_a_job_and_fails_an_import(name: str, tmp_path: Path) -> None:
+def test_an_upgrade_finishes_a_job_and_ends_an_import(name: str, tmp_path: Path) -> None:
     unpack(ARCHIVES / "running" / name, tmp_path)
     files = [xr.load_dataset(path)["sst"] for path in sorted(tmp_path.glob("files/*/*.nc"))]
     with (
@@ -105,7 +105,8 @@ def test_an_upgrade_finishes_a_job_and_fails_an_import(name: str, tmp_path: Path
         heat = client.job(3).result(timeout=120)
         xr.testing.assert_equal(heat.to_xarray().load(), WHOLE.cumsum("time"))
         job = client.job(2)
-        if is_earlier(name, cluster):
+        # Later releases read each file as this one does, so their imports can go on.
+        if name < "0.5.0":
             with pytest.raises(halocline.JobFailed, match="start the import again"):
                 job.result(timeout=120)
             job = client.import_files("packed", "s3://sea/*.nc")

@@ -1,17 +1,17 @@
-//! A pass over float32 with AVX-512, which widens each cell only once and passes over land.
-//!
-//! No division is needed. With `high + low` within 2^-104 of `1 / n`, a fused
-//! `sum * high + sum * low` is far nearer to the quotient than any point at which rounding changes,
-//! since such a point is at least `1 / 2n` of a step away.
+//! A pass over float32 on x86-64, which widens each cell only once and passes over land.
 
-use std::arch::x86_64::*;
+use std::{arch::x86_64::*, array::from_fn};
 
 use bytemuck::cast;
 
 use super::mean::{Pass, Runs};
-use crate::{buffer::Buffer, float::Float, simd::Avx512};
+use crate::{
+    buffer::Buffer,
+    float::Float,
+    simd::{Avx2, Avx512},
+    stencil::convert::VECTOR,
+};
 
-const LANES: usize = 16;
 /// Cells that are widened at a time, so that they are still in the first-level cache when used.
 const BAND: usize = 512;
 
@@ -25,100 +25,221 @@ pub(super) struct Room {
 #[derive(Clone, Copy)]
 pub(super) struct Widened {
     pass: Pass,
-    /// The two parts of the reciprocal of the taps' weight, by the number of taps. Both are above
-    /// 0, so an infinite sum stays infinite.
-    high: [f64; 8],
-    low: [f64; 8],
-    _proof: Avx512,
+    avx2: Avx2,
+    products: Option<Products>,
 }
 
 impl Widened {
     /// `None` unless the centre's weight is a small whole number, whose products and sums are exact.
     pub fn new(pass: Pass) -> Option<Self> {
         let is_whole = f64::from(pass.center_weight as u16) == pass.center_weight;
-        let _proof = Avx512::get().filter(|_| is_whole)?;
-        let weight = |taps: usize| pass.center_weight + taps.max(1) as f64 - 1.0;
-        let high: [f64; 8] = std::array::from_fn(|taps| weight(taps).recip().next_down());
-        let low = std::array::from_fn(|taps| high[taps].mul_add(-weight(taps), 1.0) / weight(taps));
-        Some(Self { pass, high, low, _proof })
+        let products = Avx512::get().map(|avx512| Products::new(avx512, pass.center_weight));
+        Some(Self { pass, avx2: Avx2::get().filter(|_| is_whole)?, products })
     }
 
     /// Does what [`Pass::run`] does. The plane must go on for a vector after the last tap.
     pub fn run(&self, plane: &[f32], means: &mut [f32], runs: Runs, room: &mut Room) {
-        // SAFETY: `self` proves that the CPU has AVX-512.
-        unsafe { self.runs(plane, means, runs, room) }
-    }
-
-    #[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl")]
-    fn runs(&self, plane: &[f32], means: &mut [f32], runs: Runs, room: &mut Room) {
-        let (this @ Self { pass: Pass { pitch, stride, .. }, .. }, mut widened) = (*self, 0);
-        assert!(runs.len >= LANES && stride <= pitch);
-        let plane = &plane[..((runs.count + 1) * pitch + runs.len).next_multiple_of(LANES)];
-        let (cells, flags) = (room.cells.items(plane.len()), room.flags.items(plane.len()));
-        for run in 0..runs.count {
-            let means = &mut means[run * runs.pitch..][..runs.len];
-            for column in (0..runs.len.div_ceil(LANES)).map(|nth| nth * LANES) {
-                // The last vector overlaps the one before it.
-                let column = column.min(runs.len - LANES);
-                let center = (run + 1) * pitch + column;
-                if widened < center + pitch + LANES {
-                    let band =
-                        widened..(center + pitch + BAND).next_multiple_of(LANES).min(plane.len());
-                    widened = band.end;
-                    widen(&plane[band.clone()], &mut cells[band.clone()], &mut flags[band]);
-                }
-                // SAFETY: the cells and flags are as long as the plane, which reaches the end of the
-                // row below the last run. The vector lies within its run.
-                unsafe {
-                    let vector = this.means(cells.as_ptr(), flags.as_ptr(), center);
-                    _mm512_storeu_ps(means.as_mut_ptr().add(column), vector);
-                }
-            }
+        let Self { pass, avx2, products } = *self;
+        match products {
+            Some(it) => it.avx512.run(
+                #[inline(always)]
+                move || each_vector(it, pass, plane, (means, runs), room),
+            ),
+            None => avx2.run(
+                #[inline(always)]
+                move || each_vector(avx2, pass, plane, (means, runs), room),
+            ),
         }
-    }
-
-    /// The cells and flags must reach from a row before this vector to a row after it.
-    #[inline]
-    #[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl")]
-    unsafe fn means(self, cells: *const f64, flags: *const u8, at: usize) -> __m512 {
-        let (Pass { pitch, stride, center_weight }, missing) =
-            (self.pass, _mm512_set1_ps(f32::MISSING));
-        // SAFETY: as the caller says.
-        let flag = |at: usize| unsafe { _mm_loadu_si128(flags.add(at).cast()) };
-        let present = _mm_test_epi8_mask(flag(at), flag(at));
-        if present == 0 {
-            return missing;
-        }
-        let neighbours = [at - pitch, at - stride, at + stride, at + pitch];
-        let taps = neighbours.iter().fold(flag(at), |taps, &at| _mm_add_epi8(taps, flag(at)));
-        let half = |at: usize, taps: __m128i| {
-            // SAFETY: as the caller says.
-            let tap = |at: usize| unsafe { _mm512_loadu_pd(cells.add(at)) };
-            let sum = _mm512_add_pd(tap(at - pitch), tap(at - stride));
-            let sum = _mm512_fmadd_pd(tap(at), _mm512_set1_pd(center_weight), sum);
-            let sum = _mm512_add_pd(_mm512_add_pd(sum, tap(at + stride)), tap(at + pitch));
-            let part = |parts| _mm512_permutexvar_pd(_mm512_cvtepu8_epi64(taps), cast(parts));
-            // The definition's sum starts at +0.0, and so is never -0.0.
-            let rest = _mm512_fmadd_pd(sum, part(self.low), _mm512_setzero_pd());
-            _mm512_cvtpd_ps(_mm512_fmadd_pd(sum, part(self.high), rest))
-        };
-        let (first, second) = (half(at, taps), half(at + 8, _mm_srli_si128::<8>(taps)));
-        let both = _mm512_insertf32x8::<1>(_mm512_castps256_ps512(first), second);
-        let is_number = _mm512_mask_cmp_ps_mask::<_CMP_ORD_Q>(present, both, both);
-        _mm512_mask_mov_ps(missing, is_number, both)
     }
 }
 
-#[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl")]
-fn widen(plane: &[f32], cells: &mut [f64], flags: &mut [u8]) {
-    let targets = cells.as_chunks_mut::<LANES>().0.iter_mut().zip(flags.as_chunks_mut::<LANES>().0);
-    for (narrow, (cells, flags)) in plane.as_chunks::<LANES>().0.iter().zip(targets) {
-        let (whole, [first, second]): (__m512, [__m256; 2]) = (cast(*narrow), cast(*narrow));
-        let present = _mm512_cmp_ps_mask::<_CMP_ORD_Q>(whole, whole);
-        *flags = cast(_mm_maskz_set1_epi8(present, 1));
-        *cells = cast([
-            _mm512_maskz_cvtps_pd(present as u8, first),
-            _mm512_maskz_cvtps_pd((present >> 8) as u8, second),
-        ]);
+#[inline(always)]
+fn each_vector(
+    vectors: impl Vectors,
+    Pass { pitch, stride, center_weight }: Pass,
+    plane: &[f32],
+    (means, runs): (&mut [f32], Runs),
+    room: &mut Room,
+) {
+    assert!(runs.len >= VECTOR && stride <= pitch);
+    let count = ((runs.count + 1) * pitch + runs.len).div_ceil(VECTOR);
+    let plane = &plane.as_chunks().0[..count];
+    let (cells, flags) = (room.cells.items(count), room.flags.items(count));
+    let mut widened = 0;
+    for run in 0..runs.count {
+        let means = &mut means[run * runs.pitch..][..runs.len];
+        for nth in 0..runs.len.div_ceil(VECTOR) {
+            // The last vector overlaps the one before it.
+            let column = (nth * VECTOR).min(runs.len - VECTOR);
+            let at = (run + 1) * pitch + column;
+            if widened * VECTOR < at + pitch + VECTOR {
+                let band = widened..count.min((at + pitch + BAND) / VECTOR);
+                widened = band.end;
+                band.for_each(
+                    #[inline(always)]
+                    |nth| (cells[nth], flags[nth]) = vectors.widen(plane[nth]),
+                );
+            }
+            let places = [at - pitch, at - stride, at, at + stride, at + pitch];
+            let (cells, flags) = (cells.as_ptr().cast::<f64>(), flags.as_ptr().cast::<u8>());
+            // SAFETY: the cells and flags reach the end of the row below the last run, and the vector
+            // lies within its run. Every x86-64 has these instructions.
+            unsafe {
+                let [up, left, center, right, down] =
+                    places.map(|at| _mm_loadu_si128(flags.add(at).cast()));
+                let vector = if cast::<_, u128>(center) == 0 {
+                    [f32::MISSING; VECTOR]
+                } else {
+                    let others = _mm_add_epi8(_mm_add_epi8(up, left), _mm_add_epi8(right, down));
+                    vectors.means(places.map(|at| cells.add(at)), center_weight, center, others)
+                };
+                means.as_mut_ptr().add(column).cast::<[f32; VECTOR]>().write(vector);
+            }
+        }
+    }
+}
+
+/// What depends on the instruction set. An implementation is proof that the CPU has it.
+trait Vectors: Copy {
+    fn widen(self, cells: [f32; VECTOR]) -> ([f64; VECTOR], [u8; VECTOR]);
+
+    /// The means, given the centres' flags and the number of each one's other taps. A vector of cells
+    /// must follow each of the `taps`.
+    unsafe fn means(
+        self,
+        taps: [*const f64; 5],
+        center_weight: f64,
+        center: __m128i,
+        others: __m128i,
+    ) -> [f32; VECTOR];
+}
+
+impl Vectors for Avx2 {
+    #[inline(always)]
+    fn widen(self, cells: [f32; VECTOR]) -> ([f64; VECTOR], [u8; VECTOR]) {
+        // SAFETY: `self` proves that the CPU has the instructions.
+        unsafe {
+            let [first, second]: [__m256; 2] = cast(cells);
+            let present = [
+                _mm256_cmp_ps::<_CMP_ORD_Q>(first, first),
+                _mm256_cmp_ps::<_CMP_ORD_Q>(second, second),
+            ];
+            let [a, b, c, d]: [__m128i; 4] = cast(present);
+            let flags = _mm_abs_epi8(_mm_packs_epi16(_mm_packs_epi32(a, b), _mm_packs_epi32(c, d)));
+            let [a, b, c, d]: [__m128; 4] =
+                cast([_mm256_and_ps(first, present[0]), _mm256_and_ps(second, present[1])]);
+            let wide =
+                [_mm256_cvtps_pd(a), _mm256_cvtps_pd(b), _mm256_cvtps_pd(c), _mm256_cvtps_pd(d)];
+            (cast(wide), cast(flags))
+        }
+    }
+
+    #[inline(always)]
+    unsafe fn means(
+        self,
+        [up, left, middle, right, down]: [*const f64; 5],
+        center_weight: f64,
+        center: __m128i,
+        others: __m128i,
+    ) -> [f32; VECTOR] {
+        // SAFETY: `self` proves that the CPU has the instructions, and the caller that the taps exist.
+        unsafe {
+            let (weight, zero) = (_mm256_set1_pd(center_weight), _mm256_setzero_ps());
+            let (mut others, mut center, mut means) = (others, center, [zero; 2]);
+            for (half, means) in means.iter_mut().enumerate() {
+                let mut quarters = [_mm_setzero_ps(); 2];
+                for (at, quarter) in (8 * half..).step_by(4).zip(&mut quarters) {
+                    let sum =
+                        _mm256_add_pd(_mm256_loadu_pd(up.add(at)), _mm256_loadu_pd(left.add(at)));
+                    let sum =
+                        _mm256_add_pd(sum, _mm256_mul_pd(_mm256_loadu_pd(middle.add(at)), weight));
+                    let sum = _mm256_add_pd(sum, _mm256_loadu_pd(right.add(at)));
+                    let sum = _mm256_add_pd(sum, _mm256_loadu_pd(down.add(at)));
+                    // The definition's sum starts at +0.0, and so is never -0.0.
+                    let sum = _mm256_add_pd(sum, _mm256_setzero_pd());
+                    let weights =
+                        _mm256_add_pd(_mm256_cvtepi32_pd(_mm_cvtepu8_epi32(others)), weight);
+                    *quarter = _mm256_cvtpd_ps(_mm256_div_pd(sum, weights));
+                    others = _mm_srli_si128::<4>(others);
+                }
+                let both: __m256 = cast(quarters);
+                let present = cast(_mm256_slli_epi32::<31>(_mm256_cvtepu8_epi32(center)));
+                let is_number = _mm256_and_ps(present, _mm256_cmp_ps::<_CMP_ORD_Q>(both, both));
+                *means = _mm256_blendv_ps(_mm256_set1_ps(f32::MISSING), both, is_number);
+                center = _mm_srli_si128::<8>(center);
+            }
+            cast(means)
+        }
+    }
+}
+
+/// Means with no division. With `high + low` within 2^-104 of `1 / n`, a fused `sum * high + sum * low`
+/// is far nearer to the quotient than any point at which rounding changes, since such a point is at
+/// least `1 / 2n` of a step away.
+#[derive(Clone, Copy)]
+struct Products {
+    avx512: Avx512,
+    /// By the number of other taps. Both are above 0, so an infinite sum stays infinite.
+    high: [f64; 8],
+    low: [f64; 8],
+}
+
+impl Products {
+    fn new(avx512: Avx512, center_weight: f64) -> Self {
+        let weights: [f64; 8] = from_fn(|others| center_weight + others as f64);
+        let high = weights.map(|weight| weight.recip().next_down());
+        let low = from_fn(|nth| high[nth].mul_add(-weights[nth], 1.0) / weights[nth]);
+        Self { avx512, high, low }
+    }
+}
+
+impl Vectors for Products {
+    #[inline(always)]
+    fn widen(self, cells: [f32; VECTOR]) -> ([f64; VECTOR], [u8; VECTOR]) {
+        // SAFETY: `self` proves that the CPU has the instructions.
+        unsafe {
+            let [first, second]: [__m256; 2] = cast(cells);
+            let present = _mm512_cmp_ps_mask::<_CMP_ORD_Q>(cast(cells), cast(cells));
+            let wide = [
+                _mm512_maskz_cvtps_pd(present as u8, first),
+                _mm512_maskz_cvtps_pd((present >> 8) as u8, second),
+            ];
+            (cast(wide), cast(_mm_maskz_set1_epi8(present, 1)))
+        }
+    }
+
+    #[inline(always)]
+    unsafe fn means(
+        self,
+        [up, left, middle, right, down]: [*const f64; 5],
+        center_weight: f64,
+        center: __m128i,
+        others: __m128i,
+    ) -> [f32; VECTOR] {
+        // SAFETY: `self` proves that the CPU has the instructions, and the caller that the taps exist.
+        unsafe {
+            let (mut others, mut halves) = (others, [_mm256_setzero_ps(); 2]);
+            for (at, half) in [0, 8].into_iter().zip(&mut halves) {
+                let sum = _mm512_add_pd(_mm512_loadu_pd(up.add(at)), _mm512_loadu_pd(left.add(at)));
+                let sum = _mm512_fmadd_pd(
+                    _mm512_loadu_pd(middle.add(at)),
+                    _mm512_set1_pd(center_weight),
+                    sum,
+                );
+                let sum = _mm512_add_pd(sum, _mm512_loadu_pd(right.add(at)));
+                let sum = _mm512_add_pd(sum, _mm512_loadu_pd(down.add(at)));
+                let counts = _mm512_cvtepu8_epi64(others);
+                let high = _mm512_permutexvar_pd(counts, cast(self.high));
+                let low = _mm512_permutexvar_pd(counts, cast(self.low));
+                // The definition's sum starts at +0.0, and so is never -0.0.
+                let rest = _mm512_fmadd_pd(sum, low, _mm512_setzero_pd());
+                *half = _mm512_cvtpd_ps(_mm512_fmadd_pd(sum, high, rest));
+                others = _mm_srli_si128::<8>(others);
+            }
+            let both = _mm512_insertf32x8::<1>(_mm512_castps256_ps512(halves[0]), halves[1]);
+            let present = _mm_test_epi8_mask(center, center);
+            let is_number = _mm512_mask_cmp_ps_mask::<_CMP_ORD_Q>(present, both, both);
+            cast(_mm512_mask_mov_ps(_mm512_set1_ps(f32::MISSING), is_number, both))
+        }
     }
 }
