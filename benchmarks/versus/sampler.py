@@ -12,7 +12,12 @@ PERIOD_SECONDS = 0.25
 TICKS = os.sysconf("SC_CLK_TCK")
 SECTOR = 512
 #: What a node's threads do, by the first word of their names.
-THREADS = {"compute": "computing", "small": "computing", "messages": "messages", "tokio": "messages"}
+THREADS = {
+    "compute": "computing",
+    "small": "computing",
+    "messages": "messages",
+    "tokio": "messages",
+}
 
 #: Running totals, in seconds and bytes, and the wall clock as `time`.
 Sample = dict[str, float]
