@@ -32,6 +32,7 @@ from .errors import (
     NotFound,
     Unauthenticated,
     Unavailable,
+    Unsupported,
 )
 from .job import Job
 from .latest import Latest
@@ -66,6 +67,7 @@ __all__ = [
     "RollingExp",
     "Unauthenticated",
     "Unavailable",
+    "Unsupported",
     "Weighted",
     "concat",
     "connect",

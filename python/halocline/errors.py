@@ -13,6 +13,10 @@ class Invalid(HaloclineError, ValueError):
     """The request is wrong. Fix it."""
 
 
+class Unsupported(Invalid):
+    """A function cannot run on the cluster as it is written. The message names the line."""
+
+
 class NotFound(HaloclineError, KeyError):
     """There is no such array, version or job."""
 

@@ -12,6 +12,7 @@ import shutil
 from collections.abc import Generator
 from dataclasses import dataclass
 from importlib.metadata import version
+from importlib.util import find_spec
 from pathlib import Path
 from typing import TypeVar
 
@@ -64,6 +65,12 @@ NEEDS = [
         "newest_libraries",
         Version(version("xarray")) >= Version("2026.12"),
         "the cases that old releases of NumPy, xarray and zarr cannot do: use Python 3.12 or later",
+        required_in_ci=False,
+    ),
+    Need(
+        "numba",
+        find_spec("numba") is not None,
+        "the tests against numba, which lags behind NumPy: run scripts/test --oldest",
         required_in_ci=False,
     ),
     # These files belong to others, so they are not in the repository.

@@ -1,0 +1,15 @@
+"""Translating a user's Python function into a program that nodes can verify and run.
+
+The function is run once, here, on values that stand for numbers and arrays. Whatever is known
+already, such as a global, a type or the number of dimensions, is worked out now. Everything else
+is written down as the program. Calls are inlined, including those of NumPy and SciPy, whose
+versions in `library` are written in the same subset of Python.
+
+| Layer | Modules |
+|---|---|
+| The program | `code`, `emit`, `ops`, `tidy`, `program` |
+| Values | `kinds`, `numbers`, `arrays`, `shapes`, `indexing`, `lists`, `values`, `merging` |
+| Python | `source`, `liveness`, `frames`, `statements`, `expressions`, `operators`, `calls` |
+| What can be called | `versions`, `primitives`, `library` |
+| The entry | `translation`, `apply` |
+"""

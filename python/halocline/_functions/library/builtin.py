@@ -1,0 +1,234 @@
+"""Python's built-in functions over sequences, the methods of lists, and the rest of `math`."""
+
+import math
+from typing import Any
+
+import numpy as np
+
+from ..primitives.python import present, refuse, shorten, stop, unrolled
+from ..primitives.whole import ordering
+from ..versions import version
+
+
+@version("builtins.list", "list.copy")
+def _list(items: Any = ()) -> Any:
+    return [it for it in items]  # noqa: C416
+
+
+@version("builtins.map")
+def _map(function: Any, *sequences: Any) -> Any:
+    return [function(*it) for it in zip(*sequences)]  # noqa: B905
+
+
+@version("builtins.filter")
+def _filter(function: Any, items: Any) -> Any:
+    return [it for it in items if (it if function is None else function(it))]
+
+
+@version("builtins.sum")
+def _sum(items: Any, /, start: Any = 0) -> Any:
+    total = start
+    if isinstance(items, np.ndarray) and items.ndim > 1:
+        return total + np.sum(items, axis=0)
+    for it in items:
+        total = total + it
+    return total
+
+
+@version("builtins.any")
+def _any(items: Any) -> Any:
+    for it in items:  # noqa: SIM110
+        if it:
+            return True
+    return False
+
+
+@version("builtins.all")
+def _all(items: Any) -> Any:
+    for it in items:  # noqa: SIM110
+        if not it:
+            return False
+    return True
+
+
+def _extreme(items: Any, is_better: Any, key: Any, default: Any) -> Any:
+    best: Any = None
+    best_key: Any = None
+    for it in items:
+        own = it if key is None else key(it)
+        if best is None or is_better(own, best_key):
+            best, best_key = it, own
+    if best is None:
+        if default is ...:
+            raise ValueError("min or max is given an empty sequence")
+        return default
+    return present(best)
+
+
+@version("builtins.min(items)")
+def _min(items: Any, *, key: Any = None, default: Any = ...) -> Any:
+    return _extreme(items, lambda a, b: a < b, key, default)
+
+
+@version("builtins.max(items)")
+def _max(items: Any, *, key: Any = None, default: Any = ...) -> Any:
+    return _extreme(items, lambda a, b: a > b, key, default)
+
+
+@version("builtins.sorted")
+def _sorted(items: Any, /, *, key: Any = None, reverse: Any = False) -> Any:
+    listed = list(items)
+    keys = np.array([it if key is None else key(it) for it in listed])
+    if keys.ndim != 1:
+        refuse("items that are not numbers, without a key")
+    if np.isnan(keys).any():
+        stop("Python leaves a sequence with NaNs unsorted; use np.sort, or drop them")
+    order = len(keys) - 1 - ordering(keys[::-1])[::-1] if reverse else ordering(keys)
+    return [listed[it] for it in order]
+
+
+@version("list.sort")
+def _sort(items: Any, *, key: Any = None, reverse: Any = False) -> None:
+    for place, it in enumerate(sorted(items, key=key, reverse=reverse)):
+        items[place] = it
+
+
+@version("list.reverse")
+def _reverse(items: Any) -> None:
+    for place, it in enumerate(items[::-1]):
+        items[place] = it
+
+
+@version("list.extend")
+def _extend(items: Any, more: Any) -> None:
+    for it in list(more):
+        items.append(it)
+
+
+@version("list.__add__")
+def _joined(first: Any, second: Any) -> Any:
+    result = list(first)
+    result.extend(second)
+    return result
+
+
+@version("list.__mul__")
+def _repeated(items: Any, count: Any) -> Any:
+    return [it for _ in unrolled(count, items) for it in items]
+
+
+@version("list.__getitem__")
+def _part(items: Any, first: Any, step: Any, count: Any) -> Any:
+    return [items[first + place * step] for place in range(count)]
+
+
+@version("list.pop")
+def _pop(items: Any, index: Any = -1) -> Any:
+    item = items[index]
+    if index != -1:
+        for place in range(index % len(items), len(items) - 1):
+            items[place] = items[place + 1]
+    shorten(items, len(items) - 1)
+    return item
+
+
+@version("list.clear")
+def _clear(items: Any) -> None:
+    shorten(items, 0)
+
+
+@version("list.insert")
+def _insert(items: Any, index: Any, item: Any) -> None:
+    moved = items[index:]
+    shorten(items, len(items) - len(moved))
+    items.append(item)
+    items.extend(moved)
+
+
+@version("list.count")
+def _count(items: Any, item: Any) -> Any:
+    return sum([1 for it in items if it == item])
+
+
+@version("list.index")
+def _index(items: Any, item: Any) -> Any:
+    for place, it in enumerate(items):
+        if it == item:
+            return place
+    raise ValueError("the value is not in the list")
+
+
+@version("ndarray.tolist")
+def _tolist(a: Any) -> Any:
+    return a.item() if a.ndim == 0 else [it.item() for it in a]
+
+
+@version("builtins.divmod", "numpy.divmod")
+def _divmod(a: Any, b: Any) -> Any:
+    if not isinstance(a + b, (np.generic, np.ndarray)) and b == 0:
+        raise ZeroDivisionError("division by zero")
+    return a // b, a % b
+
+
+@version("builtins.round(x, n)")
+def _round(x: Any, digits: Any) -> Any:
+    """Python rounds the exact value, which its product with a power of ten may not show."""
+    if not isinstance(x, float) or isinstance(x, np.generic):
+        return np.round(x, digits) if isinstance(x, np.generic) else int(np.round(x, digits))
+    scale = 10.0 ** abs(digits)
+    scaled = x * scale if digits >= 0 else x / scale
+    if not abs(scaled) < 2.0**52:
+        return x
+    whole = float(np.rint(scaled))
+    if abs(scaled - whole) == 0.5:
+        error = _product_error(x, scale) if digits >= 0 else x - scaled * scale
+        whole = whole if error == 0 else scaled + math.copysign(0.5, error)
+    return whole / scale if digits >= 0 else whole * scale
+
+
+def _product_error(a: Any, b: Any) -> Any:
+    """What rounding drops from a product, by splitting each factor into halves of 26 bits."""
+    a_high, b_high = a * 134217729.0, b * 134217729.0
+    a_high, b_high = a_high - (a_high - a), b_high - (b_high - b)
+    a_low, b_low = a - a_high, b - b_high
+    return ((a_high * b_high - a * b) + a_high * b_low + a_low * b_high) + a_low * b_low
+
+
+@version("math.radians")
+def _radians(x: Any) -> Any:
+    return float(x) * (math.pi / 180)
+
+
+@version("math.degrees")
+def _degrees(x: Any) -> Any:
+    return float(x) * (180 / math.pi)
+
+
+@version("math.isclose")
+def _isclose(a: Any, b: Any, *, rel_tol: Any = 1e-9, abs_tol: Any = 0.0) -> Any:
+    a, b = float(a), float(b)
+    room = max(rel_tol * max(abs(a), abs(b)), abs_tol)
+    return bool(a == b or (math.isfinite(a - b) and abs(a - b) <= room))
+
+
+@version("math.factorial")
+def _factorial(n: Any) -> Any:
+    if n < 0:
+        raise ValueError("a factorial needs a number that is not negative")
+    if n > 20:
+        stop("an integer is too large for the cluster; use math.gamma")
+    product = 1
+    for factor in range(2, n + 1):
+        product *= factor
+    return product
+
+
+@version("math.fsum")
+def _fsum(items: Any) -> Any:
+    total = lost = 0.0
+    for it in items:
+        value = float(it)
+        rounded = total + value
+        lost += (total - rounded) + value if abs(total) >= abs(value) else (value - rounded) + total
+        total = rounded
+    return total + lost if math.isfinite(total) else total

@@ -1,0 +1,1 @@
+"""The functions that cannot be written in the subset itself, and so write the program directly."""

@@ -1,0 +1,405 @@
+"""Python's statements, names and types, translated and compared with Python itself."""
+
+import functools
+import math
+import warnings
+from typing import NamedTuple
+
+import numpy as np
+import pytest
+
+import halocline
+from functions import assert_as_in_python, run, series
+from needs import NEWEST
+
+pytestmark = NEWEST
+LIMITS = {"low": 0.5, "high": 4, "note": object()}
+TABLE = np.array([[1.5, 2.5], [3.5, 4.5]])
+FUNCTIONS = []
+
+
+def case(function):
+    FUNCTIONS.append(function)
+    return function
+
+
+@case
+def bucket(rain, demand):
+    """The soil is one of Python's floats on some days, and has the rain's type on others."""
+    soil, out = 7.3, np.empty(len(rain))
+    for day in range(len(rain)):
+        soil += rain[day]
+        if soil > 9.1:
+            soil = 9.1
+        soil -= demand[day] * min(soil / 10.3, 1.0)
+        out[day] = soil = max(soil, 0)
+    return out
+
+
+@case
+def mean_by_hand(x, y):
+    total = count = 0
+    for value in x:
+        if not math.isnan(value):
+            total += value
+            count += 1
+    return total / count
+
+
+@case
+def search(x, y):
+    for k, (a, b) in enumerate(zip(x, y, strict=True), 1):
+        if a > b + 4:
+            break
+        if a < 0:
+            continue
+    else:
+        return -1, np.nan
+    return k, a
+
+
+@case
+def falls_off_the_end(x, y):
+    if x[0] > 2:
+        return x[1] * 1.0
+    if x[0] < 0:
+        return 2.5
+
+
+@case
+def unset_on_some_paths(x, y):
+    if x[0] > 1:
+        found = y[0]
+    return found
+
+
+@case
+def none_at_first(x, y):
+    previous, largest = None, 0.0
+    for value in reversed(x):
+        if previous is not None and 0 < value - previous <= 6:
+            largest = max(largest, float(value - previous))
+        previous = value
+    return largest
+
+
+@case
+def swaps(x, y):
+    a, b, k = x[0], y[0], 0
+    while k < 5:
+        a, b, k = b, a + b, k + 1
+    return a, b
+
+
+@case
+def swaps_arrays(x, y):
+    old, new = x * 1.0, np.zeros_like(x * 1.0)
+    for _ in range(3):
+        new[1:-1] = old[:-2] + old[2:]
+        old, new = new, old
+    return old, new
+
+
+@case
+def keeps_the_last_turns_array(x, y):
+    last = x
+    for k in range(3):
+        own = y * k + last[::-1]
+        last, before = own, last
+    return last, before
+
+
+@case
+def changes_through_views(x, y):
+    a = x.copy()
+    b = a[2:8]
+    b += 1
+    a[1:] = a[:-1]
+    a[::2] -= a[1::2]
+    a[a > 4] = 4
+    a[[0, 1]] = a[[1, 0]]
+    a[y > 2] += y[y > 2]
+    return a, b
+
+
+@case
+def changes_its_input(x, y):
+    x[np.isnan(x)] = 0
+    return x
+
+
+@case
+def drops_gaps(x, y):
+    is_sound = ~np.isnan(x) & ~np.isnan(y)
+    if is_sound.sum() < 3:
+        return np.nan
+    if not is_sound.all():
+        x, y = x[is_sound], y[is_sound]
+    return np.max(x * y)
+
+
+@case
+def runs(x, y):
+    events, own = [], []
+    for day, value in enumerate(x):
+        if value > 1:
+            own.append(value)
+        elif own:
+            events.append((day - len(own), len(own), max(own)))
+            own = []
+    if len(events) == 0:
+        return 0, 0.0
+    return events[-1][0], float(sum(length * peak for _, length, peak in events))
+
+
+@case
+def lists(x, y):
+    items = [0] * 3 + [it for it in x if it > 0]
+    items[1] = 0.5
+    items.insert(2, 7)
+    items.extend([1, 2])
+    first, last = items.pop(0), items.pop()
+    items.sort(reverse=True)
+    return np.array(items[1::2], float), first + last + items.index(7) + (0.5 in items)
+
+
+@case
+def grows_an_array(x, y):
+    found = np.array([])
+    for value in x:
+        if value > 3:
+            found = np.append(found, value)
+    return found
+
+
+class Range(NamedTuple):
+    low: float
+    high: float = 3.0
+
+
+def scaled(value, *factors, by=2, **more):
+    for factor in factors:
+        value = value * factor
+    return value * by + more.get("plus", 0)
+
+
+@case
+def helpers(x, y):
+    def clipped(value, ends=Range(LIMITS["low"])):
+        return min(max(value, ends.low), ends[1]) + shift
+
+    shift = TABLE[1, 0]
+    tripled = functools.partial(scaled, by=3)
+    return clipped(x[0]), tripled(x[1], 2, 0.5, plus=1), (lambda: y[LIMITS["high"]])()
+
+
+@case
+def days_of_months(x, y):
+    lengths = (31, 28, 31, 30, 31, 30, 31, 31, 30, 31, 30, 31.5)
+    return sum(lengths[k] for k in range(len(x)) if x[k] > 0) + 0.0, (x, y)[int(x[0] > 1)][3]
+
+
+@case
+def bad_indices(x, y):
+    return y[int(x[0]) * 3], x[2:6][int(y[0])]
+
+
+@case
+def raises(x, y):
+    assert x[0] > -1, "too low"
+    if y[0] > 4:
+        raise ValueError(f"{y[0]} is too high")
+    return math.sqrt(x[1]) // 1 + 1 / int(y[1])
+
+
+@case
+def catches(x, y):
+    step = 0
+    try:
+        step += 1
+        result = math.sqrt(x[0]) // 1
+        step += 1
+        result += y[int(y[0]) * 4]
+        step += 1
+        result /= 1 // int(x[1])
+    except (IndexError, ZeroDivisionError):
+        result = -1.0
+    except ValueError:
+        return step, -2.0
+    return step, float(result)
+
+
+@case
+def is_quiet(x, y):
+    import numpy
+
+    with warnings.catch_warnings(), numpy.errstate(all="ignore"):
+        warnings.simplefilter("ignore")
+        return x / y
+
+
+@case
+def integers(x, y):
+    n = int(np.nan_to_num(x[0]) * 100)
+    return (
+        n // 7,
+        n % -7,
+        n >> 2,
+        n**2,
+        2 ** (n % 5 - 2) * 1.0,
+        round(n / 8),
+        divmod(n, 3)[1],
+        True + True,
+    )
+
+
+@case
+def narrow_integers(x, y):
+    small = np.nan_to_num(x * 9).astype(np.int8)
+    return small * small, small + 100, small.astype(np.uint8) - 3, small.sum(), (x > 0) + (y > 0)
+
+
+@case
+def rounds(x, y):
+    return round(float(x[0]), 2), round(2.675, 2), round(float(y[0]) * 0 + 0.125, 2), round(x[1], 1)
+
+
+@pytest.mark.parametrize("dtype", [np.float64, np.float32, np.int32])
+@pytest.mark.parametrize("function", FUNCTIONS)
+def test_a_function_gives_pythons_bits_and_errors(function, dtype):
+    assert_as_in_python(function, series(dtype, 24), series(dtype, 24, seed=1), checks_types=False)
+
+
+def changes_one_of_two(x):
+    a = np.zeros(3)
+    b = a if x[0] > 0 else np.ones(3)
+    b[0] = 5
+    return a[0]
+
+
+def changes_what_it_kept(x):
+    own = np.zeros(3)
+    kept = np.ones(3)
+    for k in range(3):
+        own[0] = k
+        x = x + kept[0]
+        kept = own
+    return x[0]
+
+
+def spoils(a):
+    a[0] = 1
+    return a
+
+
+def changes_within_a_formula(x):
+    a = x.copy()
+    return ((a + 1) + spoils(a))[0]
+
+
+def changes_a_global(x):
+    TABLE[0, 0] = x[0]
+
+
+def recurses(x):
+    return recurses(x[1:]) if len(x) else 0
+
+
+def gives_unlike_things(x):
+    total = 0
+    for _ in range(len(x)):
+        total = total + x
+    return total[0]
+
+
+REFUSALS = [
+    (changes_one_of_two, "changes_one_of_two, line .*another name.*copy"),
+    (changes_what_it_kept, "another name"),
+    (changes_within_a_formula, "is changed while"),
+    (changes_a_global, "from outside the function cannot be changed"),
+    (recurses, "may not call itself. Write it as a loop"),
+    (gives_unlike_things, "a number on one path, and a 1-D array of float64 on another"),
+    (lambda x: np.random.normal() + x[0], "no random numbers"),
+    (lambda x: np.linalg.eig(x), r"<lambda>, line \d+: `np.linalg.eig\(x\)`: eig has no version"),
+    (lambda x: x.sum(where=x > 0), "takes no where"),
+    (lambda x: x[0] is np.nan, "np.isnan"),
+    (lambda x: x[0.5], "a float cannot be an index"),
+    (lambda x: open("file"), "open has no version"),
+    (lambda x: x.values[0], "AttributeError: .* NumPy arrays .* for every line"),
+    (lambda x: (x[0], x[1]), "a tuple of 2 for one cell. List each output"),
+    (eval("lambda x: x[0]"), "source .* cannot be read"),
+]
+
+
+@pytest.mark.parametrize(("function", "message"), REFUSALS)
+def test_what_would_differ_from_python_is_refused(function, message):
+    with pytest.raises(halocline.Unsupported, match=message):
+        run(function, series(float))
+
+
+def masks_cells(t, rh):
+    out = np.full_like(t, np.nan)
+    is_warm = t > 1
+    out[is_warm] = np.sqrt(t[is_warm]) * rh[is_warm]
+    out[t < 0] = 0
+    return out
+
+
+def test_whole_arrays_are_taken_where_each_line_has_a_certain_meaning():
+    x, y = series(float), series(float, seed=1)
+    cells = x.ravel(), y.ravel()
+    np.testing.assert_array_equal(
+        run(masks_cells, *cells, is_vectorized=False)[0], masks_cells(*cells)
+    )
+    for function in (
+        lambda x: x - x.max(axis=-1, keepdims=True),
+        lambda x: np.cumsum(x[:, ::-1], axis=1) / x[..., :1],
+        lambda x: np.apply_along_axis(np.sort, -1, x) + np.zeros(x.shape) + np.arange(x.shape[-1]),
+        lambda x: np.concatenate([x.T[1:], x.T[:1]]).T,
+    ):
+        (found,) = run(function, x, outputs=[("n",)], is_vectorized=False)
+        np.testing.assert_array_equal(found, function(x))
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda x: x - x.mean(),
+        lambda x: x / len(x),
+        lambda x: x - x[0],
+        lambda x: x[::-1],
+        lambda x: np.cumsum(x, axis=0),
+        lambda x: x if x.any() else -x,
+        lambda x: x - x.max(axis=-1),
+        lambda x: x * x.shape[0],
+        lambda x: x.T,
+        lambda x: math.sqrt(x),
+    ],
+)
+def test_whole_arrays_are_refused_where_lines_would_depend_on_each_other(function):
+    with pytest.raises(halocline.Unsupported, match=r"vectorize=True|line \d+"):
+        run(function, series(float), outputs=[("n",)], is_vectorized=False)
+
+
+def test_lambdas_on_one_line_are_told_apart():
+    first, second, third = lambda x: x + 1, lambda x: x * 5, (lambda k: lambda x: x - k)(2)
+    assert [run(it, np.array([3.0]))[0][0] for it in (first, second, third)] == [4, 15, 1]
+
+
+def test_a_file_that_changed_after_its_import_is_refused(tmp_path):
+    path, names = tmp_path / "edited.py", {}
+    path.write_text("def double(x):\n    return x * 3\n")
+    exec(compile("def double(x):\n    return x * 2\n", path, "exec"), names)
+    with pytest.raises(halocline.Unsupported, match="has changed since it was defined"):
+        run(names["double"], np.ones(2))
+
+
+def test_an_integer_that_python_would_let_grow_fails():
+    def grows(x):
+        total = 1
+        for _ in range(70):
+            total += total
+        return total > 0
+
+    with pytest.raises(halocline.Invalid, match=r"grows, line \d+"):
+        run(grows, np.ones(2))
