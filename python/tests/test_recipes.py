@@ -31,7 +31,28 @@ def ocean() -> dict[str, Any]:
     maps = {"area": noise().fillna(1), "basin": noise() * 5 // 1, "geolat": noise() * 9 + grid.lat}
     deep["temp"] = deep["temp"].where(grid.depth <= 30 + grid.lon)
     daily = {name: noise("time") * scale for name, scale in {"sst": 4, "ice": 1, "flux": 1}.items()}
-    return daily | deep | maps
+    daily["ice"] = sea_ice(daily["ice"])
+    # One column is mixed to the floor, and one cell is never warmer than usual.
+    deep["temp"][..., 4, 4], deep["salt"][..., 4, 4], daily["sst"][:, 4, 4] = 20, 35, 2
+    return {name: with_gaps(it, random) for name, it in (daily | deep).items()} | maps
+
+
+def sea_ice(noise: Any) -> Any:
+    """By longitude: open water, ice all year, three days of ice, ice at each end, and seasons."""
+    seasons = [(0, 0), (0, 367), (100, 103), (0, 90), (250, 367)]
+    seasons += [(60 + 9 * it, 300 - 7 * it) for it in range(7)]
+    start, end = (xr.DataArray(list(it), dims="lon") for it in zip(*seasons, strict=True))
+    day = noise.time.dt.dayofyear
+    return noise * 0.1 + 0.8 * ((start <= day) & (day < end))
+
+
+def with_gaps(array: Any, random: np.random.Generator) -> Any:
+    """Less some single cells, one whole step, and in every third column one February or all."""
+    is_lost = random.random(array.shape) < (0.03 if "depth" in array.dims else 0.002)
+    is_lost[3] = True
+    month, year = array.time.dt.month, array.time.dt.year
+    is_dark = (month == 2) & ((array.lon == 0) | (year == 2001) & (array.lon % 90 == 0))
+    return array.where(~is_lost).where(~is_dark)
 
 
 def write_weights(path: Path) -> None:
@@ -51,8 +72,7 @@ def as_typed(data: dict[str, Any]) -> dict[str, Any]:
     )
     exec(code, names)
     results = (
-        "global_mean hovmoller variability nino seasons ice_area heat_content drift barotropic "
-        "meridional bottom fluxes.u fluxes.temp vorticity"
+        "global_mean hovmoller variability nino heat_content drift fluxes.u fluxes.temp vorticity"
     )
     return {name: eval(name, names) for name in results.split()}
 
@@ -63,6 +83,34 @@ def code_of(text: str) -> str:
 
 def longest_run(flags: Any) -> int:
     return max(map(len, "".join(" x"[int(it)] for it in flags).split()), default=0)
+
+
+def ice_dates(cover: Any) -> tuple[float, float]:
+    """The days of advance and of retreat."""
+    (seen,) = np.nonzero(~np.isnan(cover))
+    days = range(seen[0], seen[-1] + 1) if seen.size else ()
+    flags = "".join(" x"[int(np.interp(day, seen, cover[seen]) > 0.15)] for day in days)
+    if "xxxxx" not in flags:
+        return np.nan, np.nan
+    advance, retreat = seen[0] + flags.index("xxxxx"), seen[0] + flags.rindex("x") + 1
+    return np.nan if flags.startswith("xxxxx") else advance, np.nan if flags[-1] == "x" else retreat
+
+
+def mixed_depth(excess: Any, depth: Any) -> float:
+    excess, depth = excess[~np.isnan(excess)], depth[~np.isnan(excess)]
+    (below,) = np.nonzero(excess >= 0.03)
+    around = slice(below[0] - 1, below[0] + 1) if below.size else None
+    return float(np.interp(0.03, excess[around], depth[around])) if around else np.nan
+
+
+def at_floor(column: Any) -> Any:
+    """The series of the deepest level that ever has a value."""
+    (levels,) = np.nonzero(~np.isnan(column).all(axis=0))
+    return column[:, levels[-1] if levels.size else 0]
+
+
+def in_bin(key: Any, edges: Any) -> Any:
+    return ((edges[:-1] <= key) & (key < edges[1:])).where(key.notnull())
 
 
 def by_bin(key: Any, edges: Any, weights: Any, dims: list[str]) -> Any:
@@ -85,9 +133,19 @@ def expected(data: dict[str, Any], page: dict[str, Any]) -> dict[str, Any]:
     fit, sigma = sst.polyfit("time", 1).polyfit_coefficients, gsw.sigma0(salt, temp)
     months = sst.resample(time="MS").mean().groupby("time.month")
     heat, sea = (by_bin(data["geolat"], page["bands"], it * area, maps) for it in (sst, sst > -1))
-    covered = data["ice"].sel(time="2001") > 0.15
+    by_line = partial(xr.apply_ufunc, vectorize=True)
+    cover = data["ice"].sel(time="2001")
+    advance, retreat = by_line(
+        ice_dates, cover, input_core_dims=[["time"]], output_core_dims=[[], []]
+    )
+    monthly = sst.resample(time="MS").mean()
+    by_season = monthly.groupby("time.season")
+    dy, dx = 1_111_949.27, 3_335_847.8 * np.cos(np.deg2rad(v.lat))
+    northward = v.mean("time") * dx * dz / 1e6
+    is_gap = sigma.isnull() & temp.notnull().any("time")
+    south = data["ice"].groupby("time.month").mean().where(sst.lat < 0)
     eddies = (u - u.mean("time")) ** 2 + (v - v.mean("time")) ** 2
-    centred = eddies.rolling(lat=2, lon=2).mean()[..., 1:, 1:]
+    centred = eddies.mean("time").rolling(lat=2, lon=2).mean()[..., 1:, 1:]
     specvol = gsw.specvol_anom_standard(salt, temp, temp.depth)
     finer = interp("lon", page["finer"].lon.rename(lon="x"), sst.lon, sst[:2])
     finer = interp("lat", page["finer"].lat.rename(lat="y"), sst.lat, finer)
@@ -95,33 +153,48 @@ def expected(data: dict[str, Any], page: dict[str, Any]) -> dict[str, Any]:
     threshold = pooled(11, "linear")
     years = (sst.groupby("time.dayofyear") > threshold).resample(time="YS")
     spell = partial(xr.apply_ufunc, longest_run, input_core_dims=[["time"]], vectorize=True)
+    has_data = sst.resample(time="YS").count() > 0
     hot_spot = sst - months.mean().max("month")
     return {
+        "seasons": by_season.map(lambda it: it.weighted(it.time.dt.days_in_month).mean("time")),
+        "ice_area": south.weighted(area).sum(maps),
+        "barotropic": -(u.mean("time") * dz).sum("depth").cumsum("lat") * dy / 1e6,
+        "meridional": northward.sum("lon").cumsum("depth"),
+        "bottom": by_line(
+            at_floor, temp, input_core_dims=[["time", "depth"]], output_core_dims=[["time"]]
+        ),
         "threshold": threshold,
-        "longest": years.map(spell),
+        "longest": years.map(spell).where(has_data),
         "dhw": hot_spot.where(~(hot_spot < 1), 0).rolling(time=84).sum() / 7,
         "absolute": gsw.SA_from_SP(gsw.SP_from_SR(salt), temp.depth, temp.lon, temp.lat),
         "regridded": sst.coarsen(lat=2, lon=2).mean(),
-        "tx90p": warm.resample(time="YS").sum(),
+        "tx90p": warm.resample(time="YS").sum().where(has_data),
         "per_decade": fit.sel(degree=1) * 3652.5 * 86400e9,
         "detrended": sst - xr.polyval(sst.time, fit),
         "by_month": months.map(lambda it: it.polyfit("time", 1).polyfit_coefficients),
         "by_basin": sst.groupby(data["basin"].rename("basin")).mean(),
         "zonal_mean": heat / sea,
         "by_date": sst.groupby(["time.month", "time.day"]).mean(),
-        "mixed_layer": interp(
-            "depth", 0.03, (sigma - sigma[:, 0])[:, :3], temp.depth[:3]
+        "mixed_layer": by_line(
+            mixed_depth, sigma - sigma[:, 0], temp.depth, input_core_dims=[["depth"]] * 2
         ).expand_dims("level"),
-        "census": by_bin(temp, page["t"], by_bin(salt, page["s"], area * dz, []), temp.dims),
-        "overturning": by_bin(sigma, layers, v * dz, ["depth", "lon"]).cumsum("sigma").mean("time"),
-        "into_class": by_bin(sigma[:, 0], layers, data["flux"], maps).where(lambda it: it > 0),
-        "steric": (specvol * dz * 1e4 / 9.81).sum("depth", min_count=1),
-        "advance": (covered.rolling(time=5).sum() == 5).argmax("time") - 4,
-        "retreat": 365 - covered[::-1].argmax("time"),
+        "census": (in_bin(temp, page["t"]) * in_bin(salt, page["s"]))
+        .mean("time")
+        .weighted(area * dz)
+        .sum(["depth", *maps]),
+        "overturning": ((in_bin(sigma, layers) * v).mean("time") * dx * dz / 1e6)
+        .sum(["depth", "lon"])
+        .cumsum("sigma"),
+        "into_class": by_bin(sigma[:, 0], layers, data["flux"] * area, maps).where(
+            lambda it: it > 0
+        ),
+        "steric": (specvol * dz * 1e4 / 9.81).sum("depth", min_count=1).where(~is_gap.any("depth")),
+        "advance": advance,
+        "retreat": retreat,
         "finer[:2]": finer.rename(y="lat", x="lon"),
         "coarser": sst.coarsen(lat=2, lon=3).mean(),
-        "eke": (centred * dz / 2).sum("depth", min_count=1).mean("time"),
-        "across": (v.isel(page["path"]) * dz).sum("depth", min_count=1).cumulative("along").sum(),
+        "eke": (centred * dz / 2).sum("depth", min_count=1),
+        "across": northward.isel(page["path"]).sum("depth", min_count=1).cumulative("along").sum(),
         "atlantic": sst.sel(lon=[300, 330, 0, 30]),
     }
 
