@@ -11,6 +11,16 @@ from .errors import Invalid
 
 #: The most that is read without `read` being called. The cluster has this limit on `compute`.
 MOST_BYTES = 1 << 30
+#: The functions of xarray that must not be given a plan.
+BY_POSITION = {"apply_ufunc", "dot", "cov", "corr", "cross"}
+#: What does the work of some of its calls on the cluster.
+ON_THE_CLUSTER = {
+    "apply_ufunc": "call NumPy's and gsw's functions on it directly",
+    "where": "use halocline.where",
+    "dot": "use (x * y).sum(dim)",
+    "cov": "average the product of the anomalies",
+    "corr": "average the product of the anomalies, and divide by each one's std",
+}
 
 
 def check_small(size: int) -> None:
@@ -38,6 +48,28 @@ def check_not_for_xarray() -> None:
             "xarray would match a stored array's axes by position; give it to_xarray(), or for "
             "xarray.where use halocline.where"
         )
+
+
+def takes_by_position(frame: FrameType) -> bool:
+    """Whether this frame, which asks for a plan's class, is of a function that ignores its names.
+
+    `apply_ufunc` hands a plan to the user's function as it is, so nothing later shows who called.
+    """
+    function = frame.f_code.co_qualname.partition(".")[0]
+    return function in BY_POSITION and _package(frame) == "xarray"
+
+
+def refusal_of(frame: FrameType) -> Invalid:
+    """The refusal of the user's call that has led to this frame of xarray."""
+    called = frame.f_code.co_name
+    while frame.f_back and _package(frame := frame.f_back) == "xarray":
+        # A local function is only a decorator's wrapper.
+        called = called if "<locals>" in frame.f_code.co_qualname else frame.f_code.co_name
+    instead = f"; or, on the cluster, {ON_THE_CLUSTER[called]}" if called in ON_THE_CLUSTER else ""
+    return Invalid(
+        f"xarray's {called} would take the axes of a stored array or a plan by position; give it "
+        f"to_xarray() or compute(){instead}"
+    )
 
 
 def _package(frame: FrameType) -> str:

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING
 from ._append import key_labels
 from ._files import SURVEY_SECONDS, urls
 from ._native import library
-from ._records import VARIABLES, is_mapping, write_dataset
+from ._records import VARIABLES, is_mapping, named_mappings, write_dataset
 from ._session import Json, route
 from .dataset import Dataset
 from .errors import Invalid, NotFound
@@ -123,7 +123,8 @@ def import_dataset(
         warnings.warn(f"{left_out} cannot be in this dataset, being {why}", stacklevel=3)
     if dim:
         fixed = [it["name"] for it in found["variables"] if it["file"] and not it["is_bounds"]]
-        _warn_unread(fixed + [it["name"] for it in found["labels"]["coords"] if not is_mapping(it)])
+        scalars = [it["name"] for it in found["labels"]["coords"] if not is_mapping(it["attrs"])]
+        _warn_unread(fixed + scalars)
     elif masked := ", ".join(found["masked"]):
         warnings.warn(
             f"masked {masked}, being outside the valid range or equal to a default fill; if that "
@@ -137,7 +138,7 @@ def _record_of_mappings(dataset: xr.Dataset, own: str) -> Json:
     """What an array must remember of the grid mappings that its variable names."""
     from ._labels import plain  # noqa: PLC0415 - xarray is slow to import.
 
-    named = str(dataset[own].attrs.get("grid_mapping", "")).replace(":", " ").split()
+    named = named_mappings(dataset[own].attrs)
     mappings = [plain(dataset[it].attrs) for it in named if it in dataset.data_vars]
     record: Json = json.loads(library().record_of_mappings(json.dumps(mappings).encode()))
     return record

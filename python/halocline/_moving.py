@@ -24,6 +24,8 @@ class Moving(Builder):
     def transpose(self, *dims: str | EllipsisType) -> Plan:
         """Reorders the dimensions. `...` stands for the others, and with none they are reversed."""
         order = [it for it in dims if it is not ...]
+        if unnamed := [it for it in order if not isinstance(it, str)]:
+            raise Invalid(f"transpose takes the names of dimensions, not {unnamed[0]!r:.40}")
         if not dims:
             order = list(reversed(self._itself.dims))
         elif ... in dims:

@@ -5,9 +5,10 @@ from __future__ import annotations
 import sys
 from abc import ABC, abstractmethod
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Any, NoReturn
+from typing import TYPE_CHECKING, Any, NoReturn, cast
 
 from ._builder import Operand, is_array_like
+from ._conversion import refusal_of, takes_by_position
 from .errors import Invalid
 
 if TYPE_CHECKING:
@@ -60,11 +61,17 @@ class Operators(ABC):
 
     @property  # type: ignore[misc]
     def __class__(self) -> Any:
-        """Makes `data_array * plan` a plan.
+        """Makes `data_array * plan` a plan, and keeps plans out of xarray's functions.
 
         A DataArray's operators have no protocol for giving way, except to xarray's own containers.
-        So to them, and to no other caller, this is one.
+        So to them, and to no other caller, this is one. A DataArray's constructor takes coordinates
+        only from its like.
         """
-        if sys._getframe(1).f_code.co_qualname == "DataArray._binary_op":
+        caller, is_plan = sys._getframe(1), hasattr(type(self), "ndim")
+        if takes_by_position(caller) and (not is_plan or cast("Plan", self).ndim):
+            raise refusal_of(caller)
+        if is_plan and caller.f_code.co_qualname == "DataArray.__init__":
+            return sys.modules["xarray"].DataArray
+        if caller.f_code.co_qualname == "DataArray._binary_op":
             return sys.modules["xarray.core.groupby"].GroupBy
         return type(self)

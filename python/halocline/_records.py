@@ -18,9 +18,14 @@ def is_record(stored: Json) -> bool:
     return list(stored["dims"]) == [VARIABLES]
 
 
-def is_mapping(scalar: Json) -> bool:
-    """Whether a scalar variable only describes the grid."""
-    return not scalar["attrs"].keys().isdisjoint({"grid_mapping_name", "crs_wkt", "spatial_ref"})
+def is_mapping(attrs: Json) -> bool:
+    """Whether a scalar with these attributes only describes the grid."""
+    return not attrs.keys().isdisjoint({"grid_mapping_name", "crs_wkt", "spatial_ref"})
+
+
+def named_mappings(attrs: Json) -> list[str]:
+    """The names in a variable's `grid_mapping`, which may include those of coordinates."""
+    return str(attrs.get("grid_mapping", "")).replace(":", " ").split()
 
 
 def write_dataset(

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from ._builder import Builder, names, narrowed
 from ._places import PAIRS, check_array, check_file, check_near, map_coords
+from ._records import is_mapping, named_mappings
 from ._strict import Strict, flag
 from .array import Array
 from .client import Client
@@ -54,7 +55,8 @@ class Regridder(Strict):
         """
         Args:
             source: A stored array or a plan on the grid that the weights are from.
-            target: Has the new grid's `lat` and `lon`. Else the file's `yc_b` and `xc_b` are used.
+            target: Has the new grid's `lat` and `lon`, and any grid mapping. Else the file's `yc_b`
+                and `xc_b` are used.
             weights: A NetCDF file on this machine, or a Dataset, with `row`, `col` and `S`.
             dims: The source's dimensions, with the one that varies fastest in `col` last. Else
                 those of its `lat` and `lon`.
@@ -68,6 +70,8 @@ class Regridder(Strict):
         file = weights if isinstance(weights, xr.Dataset) else xr.load_dataset(weights)
         self._dims = _map_dims(source, "source") if dims is None else names(dims)
         grid = _grid(_own_target(file) if target is None else target)
+        mappings = _mappings(target)
+        self._attrs = {"grid_mapping": next(iter(mappings))} if len(mappings) == 1 else {}
         self._to = {str(dim): length for dim, length in grid.sizes.items()}
         labels = {dim: source[dim] for dim in self._dims}
         cells = _matrix(file, [it.size for it in labels.values()], grid.shape)
@@ -79,6 +83,7 @@ class Regridder(Strict):
         check_near(file, old, new)
         coords = {dim: it.variable for dim, it in labels.items() if dim in source.coords}
         matrix = xr.DataArray(cells, coords, [PART, BAND, LAYER, *self._dims])
+        grid = grid.assign_coords(mappings)
         mark, client = _hash(matrix, grid), Client(source._session)
         name = f"weights-{mark}" if name is None else name
         self._matrix = _stored(
@@ -129,7 +134,8 @@ class Regridder(Strict):
         result = result.isel({BAND: 0}).chunk() if is_one else result.isel({BAND: band, first: row})
         result = result.rename({f"halocline:{dim}": dim for dim in self._to})
         # A result has the coordinates of all its operands.
-        return result.where(self._grid.drop_attrs(), result)
+        result = result.where(self._grid.drop_attrs(), result)
+        return result.assign_attrs(self._attrs) if self._attrs else result
 
 
 def _places(grid: Any, side: str) -> list[str]:
@@ -165,6 +171,15 @@ def _grid(target: Any) -> xr.DataArray:
     along = [name for name in target.coords if set() < set(target[name].dims) <= set(dims)]
     coords = {name: target[name].variable for name in [*_places(target, "target"), *along]}
     return xr.DataArray(np.ones([target[dim].size for dim in dims], bool), coords, dims)
+
+
+def _mappings(target: Any) -> dict[str, Any]:
+    """The new grid's grid mappings: those that its variables name, or else all that it has."""
+    variables = getattr(target, "variables", None) or getattr(target, "coords", {})
+    found = {str(k): it for k, it in variables.items() if not it.ndim and is_mapping(it.attrs)}
+    described = getattr(target, "data_vars", {"": target}).values() if found else ()
+    named = found.keys() & {name for it in described for name in named_mappings(it.attrs)}
+    return {name: ((), found[name].values, found[name].attrs) for name in sorted(named or found)}
 
 
 def _band_height(shape: Sequence[int]) -> int:

@@ -4,17 +4,19 @@ from __future__ import annotations
 
 import json
 import os
+import sys
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import ExitStack, suppress
 from typing import TYPE_CHECKING, Any
 
 from . import _graph
+from ._conversion import refusal_of, takes_by_position
 from ._export import export_here
 from ._frozen import frozen
 from ._indexing import Indexers
 from ._native import library
-from ._records import is_mapping, write_dataset
+from ._records import is_mapping, named_mappings, write_dataset
 from ._session import Json, Session, request_id, route
 from ._space import Ttl, ttl_text
 from ._strict import Strict
@@ -103,9 +105,11 @@ class Dataset(Strict, Mapping[str, Plan]):
         }
         mapped = self._with(results)
         scalars = self._labels["coords"]
-        if lost := ", ".join(it["name"] for it in scalars if not is_mapping(it)):
+        if lost := ", ".join(it["name"] for it in scalars if not is_mapping(it["attrs"])):
             warnings.warn(f"map leaves out the scalar variables {lost}", stacklevel=2)
-        mapped._labels = self._labels | {"coords": [it for it in scalars if is_mapping(it)]}
+        mapped._labels = self._labels | {
+            "coords": [it for it in scalars if is_mapping(it["attrs"])]
+        }
         left = mapped._bounds()
         same = (k for k, it in bounds.items() if k in left and it.equals(left[k]))
         return mapped.assign({name: self[name] for name in same if name in self})
@@ -147,7 +151,7 @@ class Dataset(Strict, Mapping[str, Plan]):
             return [job.result()._source for job in jobs]
 
         options = {"ttl": ttl, "overwrite": overwrite}
-        stored = write_dataset(session, name, list(self), self._labels, options, draft)
+        stored = write_dataset(session, name, list(self), self._true_labels(), options, draft)
         return self._stored(session, *stored)
 
     def __getitem__(self, key: Any) -> Any:
@@ -175,6 +179,13 @@ class Dataset(Strict, Mapping[str, Plan]):
             'map, as in map(lambda x: x.mean("time"))'
         )
 
+    @property  # type: ignore[misc]
+    def __class__(self) -> Any:
+        """Keeps it out of xarray's functions, which would take it for a dict of bare cells."""
+        if takes_by_position(caller := sys._getframe(1)):
+            raise refusal_of(caller)
+        return type(self)
+
     def __contains__(self, name: object) -> bool:
         return name in self._variables
 
@@ -193,6 +204,18 @@ class Dataset(Strict, Mapping[str, Plan]):
         scalars = [it for it in self._labels["coords"] if it["name"] not in variables]
         other._labels = self._labels | {"coords": scalars}
         return other
+
+    def _true_labels(self) -> Json:
+        """Its labels, less any grid mapping whose variables have all left its grid."""
+        scalars = self._labels["coords"]
+        mappings = {it["name"] for it in scalars if is_mapping(it["attrs"])}
+        stayed = {k: it for k, it in self.items() if not (mappings and _has_own_grid(it))}
+        if len(stayed) == len(self):
+            return self._labels
+        maps = (it._today() for k, it in stayed.items() if k not in self._bounds())
+        for array in maps:
+            mappings -= set(named_mappings(array.attrs) or (mappings if array.ndim > 1 else ()))
+        return self._labels | {"coords": [it for it in scalars if it["name"] not in mappings]}
 
     def _check_dims(self, named: Iterable[str]) -> None:
         dims = dict.fromkeys(dim for plan in self.values() for dim in plan.dims)
@@ -235,7 +258,7 @@ class Dataset(Strict, Mapping[str, Plan]):
             cells = decoded(plan, name, array.variable) if decode_times else array.variable
             scalars = [k for k, it in array.coords.items() if k in wide and not it.ndim]
             parts.append(xr.Dataset({name: cells}, array.drop_vars(scalars).coords))
-        own = {it["name"]: decode_coord(it, {}, False) for it in self._labels["coords"]}
+        own = {it["name"]: decode_coord(it, {}, False) for it in self._true_labels()["coords"]}
         own = {name: decoded(plan, name, it) if decode_times else it for name, it in own.items()}
         _check_units(parts)
         try:
@@ -248,7 +271,15 @@ class Dataset(Strict, Mapping[str, Plan]):
     def _export(self, path: str | os.PathLike[str], form: str, overwrite: bool) -> None:
         with ExitStack() as stack:
             plans = {name: stack.enter_context(it._readable()) for name, it in self.items()}
-            export_here(self._session, plans, self._labels, path, form, overwrite)
+            export_here(self._session, plans, self._true_labels(), path, form, overwrite)
+
+
+def _has_own_grid(plan: Plan) -> bool:
+    """Whether it has a grid mapping among its coordinates, or has been regridded and names none."""
+    array = plan._today()
+    if any(not it.ndim and is_mapping(it.attrs) for it in array.coords.values()):
+        return True
+    return not named_mappings(array.attrs) and any(it.op == "regrid" for it in plan._step.walk())
 
 
 def _check_units(parts: Iterable[xr.Dataset]) -> None:
