@@ -18,4 +18,4 @@ The test of that showed that a series dropped its first file's record, with the 
 
 **Later.** The tester of this fix found three regressions. Text in an unknown codec failed the import of another variable, and is now passed over where dates are only noted. The same dates in float32 and float64 were refused, so the record also has their sum, which is compared within the rounding if either is float32. A region with corrected dates left the old hash, and now replaces it if it covers the dimension. After a smaller one, the next station needs `--assume-same`, since a hash cannot be patched. See `test_unreadable_text_stops_no_other_variable` and `test_unlisted_dates_may_be_rounded_or_corrected`.
 
-The tester of that change found two more. A region over one station replaced the dates of all, so the others' days could be appended twice: only a region that covers the whole array replaces them now (`test_a_region_of_one_station_keeps_the_dates_of_the_others`). After corrections station by station, the next station needs `--assume-same`. And in float32, days 1, 5 and 9 passed for 4, 5 and 6, since only their sum was compared. The record now also keeps the first 256 dates, about 3.5 kB, and each must agree (`test_float32_dates_need_more_than_the_same_mean`). Later dates in float32 are still compared only by their sum, since each file of a series carries this record. That is a known issue (`late_float32_dates_with_the_same_mean_are_joined.py`).
+The tester of that change found two more. A region over one station replaced the dates of all, so the others' days could be appended twice: only a region that covers the whole array replaces them now (`test_a_region_of_one_station_keeps_the_dates_of_the_others`). After corrections station by station, the next station needs `--assume-same`. And in float32, days 1, 5 and 9 passed for 4, 5 and 6, since only their sum was compared. The record now also keeps the first 256 dates, about 3.5 kB, and each must agree (`test_float32_dates_need_more_than_the_same_mean`). Later dates in float32 are still compared only by their sum, since each file of a series carries this record. That was [fixed in 0.6.0](124-late-float32-dates-were-compared-by-their-mean.md).

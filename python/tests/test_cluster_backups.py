@@ -14,6 +14,7 @@ from typing import Any
 
 import numpy as np
 import pytest
+import xarray as xr
 
 import halocline
 from conftest import started
@@ -214,6 +215,23 @@ def test_an_undo_after_a_restore_does_not_mix_two_writes(tmp_path: Path, is_purg
         assert found.attrs["run"] == found.temp.max() == (1 if is_purged else 2)
         other = ask(site, "versions", "sea")[1 if is_purged else 0]["version"]
         assert "restore the right one first" in refusal(site, "restore", f"sea@{other}")
+
+
+def test_an_undo_after_a_numbered_restore_does_not_mix_two_writes(tmp_path: Path) -> None:
+    url = f"file://{tmp_path}/vault"
+    with site_at(tmp_path, "old", nodes=1) as old, site_at(tmp_path, "new", nodes=1) as new:
+        for run in 1, 2:
+            write = xr.Dataset({"temp": ("x", [float(run)])}, attrs={"run": run})
+            old.client.put("sea", write, overwrite=True)
+        old.cluster.run("backup", url)
+        new.cluster.run("restore-backup", url)
+        for run, is_numbered in (1, False), (2, False), (1, True), (2, False):
+            asked = re.search(r"sea@\d+", refusal(new, "restore", "sea"))
+            assert asked
+            new.cluster.run("restore", f"sea.temp@{run}")
+            new.cluster.run("restore", asked[0] if is_numbered else "sea")
+            found = new.client.dataset("sea").compute()
+            assert found.attrs["run"] == found.temp.item() == run
 
 
 def test_redoing_an_append_after_a_restore_does_not_pass_for_done(tmp_path: Path) -> None:

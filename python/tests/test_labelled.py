@@ -2,6 +2,7 @@
 
 import datetime
 import pickle
+from collections.abc import Callable
 from typing import Any
 
 import cftime
@@ -42,6 +43,70 @@ def test_xarray_cannot_take_a_stored_array_by_position(client: halocline.Client)
     named = GRID.assign_coords(is_sea=(("lon", "lat"), turned))
     assert_same(named.is_sea.values, GRID.T.copy(data=turned).values)
     assert_same(np.asarray(turned), GRID.T.values > 2)
+
+
+CUBE = xr.DataArray(np.arange(27.0).reshape(3, 3, 3) ** 2, {"t": [0, 1, 2], **GRID.coords})
+
+
+def add(a: Any, b: Any) -> Any:
+    return np.asarray(a) + np.asarray(b)
+
+
+def along_t(array: Any, **options: Any) -> Any:
+    cores = {"input_core_dims": [["t"]], "output_core_dims": [["t"]]}
+    return xr.apply_ufunc(lambda it: np.asarray(it).cumsum(-1), array, **cores, **options)
+
+
+@pytest.mark.parametrize(
+    ("function", "call"),
+    [
+        ("apply_ufunc", along_t),
+        ("apply_ufunc", lambda x: along_t(x + 1, vectorize=True)),
+        ("apply_ufunc", lambda x: along_t(x, dask="parallelized")),
+        ("apply_ufunc", lambda x: along_t(halocline.Dataset({"x": x}))),
+        (
+            "apply_ufunc",
+            lambda x: xr.apply_ufunc(lambda it: it[..., 0], x, input_core_dims=[["t"]]),
+        ),
+        ("apply_ufunc", lambda x: xr.apply_ufunc(add, CUBE.T, x)),
+        ("apply_ufunc", lambda x: xr.apply_ufunc(add, CUBE.T.to_dataset(name="x"), x)),
+        ("cross", lambda x: xr.cross(CUBE.T, x, dim="t")),
+        ("dot", lambda x: xr.dot(x, x, dim="t")),
+        ("cov", lambda x: xr.cov(CUBE, x, "t")),
+        ("corr", lambda x: xr.corr(x, x, "t")),
+        ("where", lambda x: xr.where(x > 1, x, 0)),
+        ("clip", CUBE.clip),
+    ],
+)
+def test_xarrays_functions_refuse_a_plan(
+    client: halocline.Client, function: str, call: Callable[[Any], object]
+) -> None:
+    with pytest.raises(halocline.Invalid, match=f"xarray's {function} would take .* by position"):
+        call(client.put(fresh(), CUBE))
+
+
+def test_what_xarray_can_take_of_a_stored_array_is_right(client: halocline.Client) -> None:
+    stored: Any = client.put(fresh(), CUBE)
+    xr.testing.assert_equal(xr.DataArray(stored), CUBE)
+    xr.testing.assert_equal(CUBE.where(CUBE > 9, stored[0, 0, 2]), CUBE.where(CUBE > 9, 4))
+    xr.testing.assert_equal(along_t(stored.to_xarray()), along_t(CUBE))
+    summed: Any = xr.map_blocks(lambda it: it.cumsum("t"), stored)
+    xr.testing.assert_equal(summed.compute(), CUBE.cumsum("t"))
+    with pytest.raises(halocline.Invalid, match="names of dimensions"):
+        np.moveaxis(stored, 0, 2)
+
+
+def test_a_grid_with_repeated_columns_is_told_how_to_go_round(client: halocline.Client) -> None:
+    globe = np.random.default_rng(7).random((6, 10))
+    whole = client.put(fresh(), globe, dims=["y", "x"])
+    padded = client.put(fresh(), np.pad(globe, [(0, 0), (1, 1)], "wrap"), dims=["y", "x"])
+    with pytest.raises(halocline.Invalid, match="repeated columns, select them by a list"):
+        padded.isel(x=slice(1, -1)).smooth(("y", "x"), passes=3, periodic="x").compute()
+    found, due = (
+        it.smooth(("y", "x"), passes=3, periodic="x").values
+        for it in (padded.isel(x=np.arange(1, 11)), whole)
+    )
+    assert_same(found, due)
 
 
 def test_only_read_takes_more_than_the_limit_into_memory(

@@ -331,6 +331,30 @@ def test_plain_hours_are_not_added_as_days(client: halocline.Client) -> None:
     assert (hours + stored(1, "days")).values == 13
 
 
+def test_converted_hours_no_longer_say_hours(client: halocline.Client) -> None:
+    def stored(value: float, units: str) -> Any:
+        return client.put(fresh(), xr.DataArray([value], dims="run", attrs={"units": units}))
+
+    date, hours = stored(1, "days since 2000-01-01"), stored(12, "hours")
+    days = hours / 24
+    kept = days.submit(fresh()).result()
+    for lead in (
+        days.mean("run"),
+        days.cumsum("run"),
+        days.where(days > 0),
+        kept,
+        hours / np.int8(24),
+    ):
+        assert "units" not in lead.attrs
+        assert (date + lead).values == 1.5
+        with pytest.raises(halocline.Invalid, match="count time differently"):
+            (stored(1, "minutes since 2000-01-01") + lead).compute()
+    assert (hours * 2).units == "hours"
+    assert (stored(12, "m") / 24).units == "m"
+    assert days.assign_attrs(units="days").attrs == {"units": "days"}
+    assert not (days > 0).attrs
+
+
 def test_a_conversion_counts_only_since_the_units_were_given(client: halocline.Client) -> None:
     cell = client.put(fresh(), xr.DataArray([3600.0], dims="run"))
     date = cell.assign_attrs(units="hours since 2000-01-01")

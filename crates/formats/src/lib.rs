@@ -20,10 +20,10 @@ mod series;
 mod write;
 
 pub use cf::{
-    DateParts, Frequency, Mappings, Meaning, NOT_A_TIME, Recount, Scale, Sense, Ticks, as_written,
-    chain, counts_time, date_bounds, dates, duration, hides_missing_cells, inherit_units, is_time,
-    label, measurable, nanoseconds_to, positions, same_but_for_nanoseconds, shield_cells,
-    shield_unread_cells, time_step,
+    DateParts, Frequency, Mappings, Meaning, NOT_A_TIME, POSSIBLE_UNITS, Recount, Scale, Sense,
+    Ticks, as_written, chain, counts_time, date_bounds, dates, duration, hides_missing_cells,
+    inherit_units, is_time, label, measurable, nanoseconds_to, positions, same_but_for_nanoseconds,
+    shield_cells, shield_unread_cells, time_step,
 };
 pub use grid::default_chunks;
 pub use integrity::ExportedGrid;
@@ -33,8 +33,8 @@ pub use numbers::{cast, common_type};
 pub use read::{Contents, Listed, Wanted};
 pub use series::room::INCOMPLETE;
 pub use series::{
-    Appended, Header, LEFT_OUT, Labelled, LaterMeanings, Pass, Question, Reader, Series, Source,
-    Survey, same_values,
+    Appended, Fate, Fates, Header, LEFT_OUT, Labelled, LaterMeanings, Order, Pass, Question,
+    Reader, Series, Source, Survey, same_values,
 };
 pub use write::{
     Collection, Member, NetcdfExport, ZarrExport, ZarrFile, ZarrItem, ZarrStore, ZarrView, save_png,

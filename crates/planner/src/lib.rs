@@ -11,6 +11,7 @@
 mod graph;
 mod grids;
 mod groups;
+mod guards;
 mod inline;
 mod labels;
 mod lower;
@@ -19,17 +20,15 @@ mod text;
 mod types;
 mod value;
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use halocline_core::{
-    Attrs, Fold, Formula, Key, Keys, Labels, Layout, Operand, Region, Result, Schema, Step, ensure,
-    limits,
+    Attrs, Fold, Formula, Labels, Layout, Operand, Region, Result, Schema, Step, ensure, limits,
 };
-use halocline_formats::{LaterMeanings, Sense};
+use halocline_formats::Sense;
 pub use lower::coord_hash;
 pub use stages::Explained;
 pub use text::describe;
-use value::Value;
 
 /// A stored array that a plan reads.
 #[derive(Clone, Debug)]
@@ -85,18 +84,19 @@ pub fn plan_while(
     check_size(steps, sources.len())?;
     let has_labels = sources.iter().all(|source| source.labels.is_some());
     assert!(has_labels || !needs_labels(steps), "these steps need their sources' labels");
-    let (graph, result) = lower::lower(sources, steps, is_wanted)?;
+    let (graph, result, sizes) = lower::lower(sources, steps, is_wanted)?;
     let grid = result.stored("be the result of a job")?;
     let newest =
         |name: &String| sources.iter().filter(|it| it.name == *name).max_by_key(|it| it.version);
     let mut kept = Attrs::new();
     for source in replaced.iter().filter_map(newest) {
-        kept.extend(guards(source, steps, &result)?);
+        let is_first = source.name == sources[0].name;
+        kept.extend(guards::after_job(source, is_first, (steps, &sizes), &result)?);
     }
     let (formulas, asked) = stages::write(graph, &result, sources, copies)?;
     let is_shared = match sources.get(grid) {
         Some(source) if has_labels && result.schema.dims == source.schema.dims => {
-            (replaced.is_empty() || kept == records(source, Some(&source.schema)))
+            (replaced.is_empty() || kept == guards::shared(source, &result))
                 && result.labels.is(&labels::Described::stored(source, &result.schema)?)
         }
         _ => !has_labels,
@@ -107,55 +107,6 @@ pub fn plan_while(
         attrs.extend(kept);
     }
     Ok(Calculation { formulas, output: result.schema, labels, steps: asked })
-}
-
-/// The records that guard a source's appends, which an output needs if it replaces that source.
-fn guards(source: &Source, steps: &[Step], output: &Value) -> Result<Attrs> {
-    let regridded = steps.iter().flat_map(|step| match step {
-        Step::Regrid(regrid) => &regrid.dims[..],
-        _ => &[],
-    });
-    // On other dimensions, or on another grid with their names, its cells may be in another projection.
-    let mut is_in_place = source.schema.dims.iter().all(|dim| output.schema.axis(dim).is_ok());
-    for dim in BTreeSet::from_iter(regridded) {
-        let Ok(axis) = source.schema.axis(dim) else { continue };
-        is_in_place = is_in_place
-            && output.len(dim)? == source.schema.region.len(axis)
-            && labels::Described::stored(source, &source.schema)?.agrees_along(dim, &output.labels);
-    }
-    let mut records = records(source, is_in_place.then_some(&output.schema));
-    let keys = Keys::read(&records).0.into_iter().map(|key| under_new_names(key, steps, output));
-    Keys(keys.collect()).write(&mut records);
-    Ok(records)
-}
-
-/// A dimension and its key, as the steps rename them, unless the output has them as they are.
-fn under_new_names(old: (String, Key), steps: &[Step], output: &Value) -> (String, Key) {
-    let renamed = |name: &String| {
-        let renames = steps.iter().filter_map(|step| match step {
-            Step::Rename { names } => Some(names),
-            _ => None,
-        });
-        renames.fold(name, |name, names| names.get(name).unwrap_or(name)).clone()
-    };
-    let new =
-        (renamed(&old.0), Key { labels: old.1.labels.iter().map(renamed).collect(), ..old.1 });
-    let fits = |(dim, key): &(String, Key)| {
-        output.schema.axis(dim).is_ok() && key.is_among(dim, &output.labels.dims_by_name())
-    };
-    if !fits(&old) && fits(&new) { new } else { old }
-}
-
-/// A source's keys, and what else holds for an output that lies `in_place` of it.
-fn records(source: &Source, in_place: Option<&Schema>) -> Attrs {
-    let mut records = Attrs::new();
-    let Some((labels, whole)) = &source.labels else { return records };
-    Keys::read(&labels.attrs).write(&mut records);
-    if let Some(output) = in_place {
-        let keeps_shape = output.region.shape() == whole.shape();
-        LaterMeanings::read(&labels.attrs).after_job(keeps_shape).write(&mut records);
-    }
-    records
 }
 
 /// Refuses a plan with too many steps or sources, which a caller can do before it opens them.

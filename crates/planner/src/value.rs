@@ -6,6 +6,7 @@ use halocline_core::{Pick, Region, Result, Schema, ensure, error};
 
 use crate::{
     graph::{Frame, Graph, Grid, Id},
+    guards::Sizes,
     labels::Described,
 };
 
@@ -36,6 +37,11 @@ impl Value {
     /// The dimensions that users see.
     pub fn dims(&self) -> Vec<String> {
         self.schema.squeeze(&self.schema.dims)
+    }
+
+    /// The length of each dimension that users see.
+    pub fn sizes(&self) -> Sizes {
+        self.dims().into_iter().zip(self.schema.squeeze(&self.schema.region.shape())).collect()
     }
 
     /// The length of a dimension.
@@ -72,11 +78,13 @@ impl Value {
 
     /// Refuses to wrap round a part of an axis.
     pub fn check_whole(&self, axis: usize) -> Result<()> {
+        let dim = &self.schema.dims[axis];
         ensure!(
             self.schema.region.0[axis] == self.uncut.0[axis],
             Invalid,
-            "{:?} cannot be periodic after a selection has cut it; select afterwards",
-            self.schema.dims[axis]
+            "{dim:?} cannot be periodic after a selection has cut it. If the uncut {dim:?} goes round \
+             exactly once, take this step before the selection. If only the selected cells go round, \
+             as on a grid with repeated columns, select them by a list of indices"
         );
         Ok(())
     }

@@ -9,7 +9,7 @@ use halocline_core::{
 };
 use halocline_engine::{Edit, Work};
 use halocline_formats::{
-    Appended, ExportedGrid, Labelled, LaterMeanings, Mappings, Meaning, date_bounds,
+    Appended, ExportedGrid, Fate, Labelled, LaterMeanings, Mappings, Meaning, date_bounds,
 };
 use serde::{Deserialize, Serialize};
 
@@ -60,8 +60,8 @@ pub fn records(version: &Version, stored: &Labels) -> Result<Attrs> {
     }
     // But one that replaces a source takes the same appends, so it keeps what guards them.
     let (mut keys, mut records) = (Keys::read(&stored.attrs), Attrs::new());
-    let keeps_shape = version.schema.region.shape() == version.labels.region.shape();
-    LaterMeanings::read(&stored.attrs).after_job(keeps_shape).write(&mut records);
+    let fates = Fate::of_part(&version.schema, &version.labels.region);
+    LaterMeanings::read(&stored.attrs).after_job(&fates).write(&mut records);
     let coords = stored.coords.iter().map(|it| (it.name.clone(), it.dims.clone())).collect();
     keys.0.retain(|dim, key| {
         key.is_given && version.schema.axis(dim).is_ok() && key.is_among(dim, &coords)

@@ -24,7 +24,7 @@ pub(crate) struct Command {
 
 /// Rises when a command is to be applied differently. An entry replays under the rules that it was
 /// accepted under, or history would change. Releases before 0.3.0 wrote none, which reads as 0.
-pub(crate) const RULES: u32 = 4;
+pub(crate) const RULES: u32 = 5;
 
 impl fmt::Display for Command {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

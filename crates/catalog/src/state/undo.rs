@@ -24,6 +24,8 @@ use crate::{Ttl, User, Version};
 /// The first [rules](super::RULES) under which a record brings its variables back, and under which
 /// it is noted where a charge has gone.
 const WHOLE_SINCE_RULES: u32 = 4;
+/// The first under which a restore by number knows the variables that were restored for it.
+const PREPARED_SINCE_RULES: u32 = 5;
 
 /// Who restores, and on what terms.
 #[derive(Clone, Copy)]
@@ -76,6 +78,7 @@ impl State {
                 match self.due(&members, variable, &array, asked.is_some()) {
                     Some(due) => {
                         self.check_return(&array, due, terms)?;
+                        is_prepared |= asked.is_some() && self.is_prepared(name, variable, due);
                         returning.insert(array, due);
                     }
                     None if later.contains(variable) => {
@@ -109,6 +112,21 @@ impl State {
         self.note_published(name, &variables);
         self.spare_beside_archives(terms.user, name);
         Ok(record)
+    }
+
+    /// Whether a user has already restored a variable by itself to the cells that are `due`, which
+    /// are not those that the dataset's last write published.
+    fn is_prepared(&self, name: &str, variable: &str, due: u64) -> bool {
+        let array = &self.names[&array_name(name, variable)];
+        let cells = |number: u64| array.readable.get(&number).map(|it| it.cells);
+        let published = self.last_readable(name).and_then(|it| self.members(name, it).published);
+        let published = published.and_then(|it| *it.get(variable)?).and_then(cells);
+        let chosen =
+            array.chosen.filter(|&it| Some(it) == self.current_number(&array_name(name, variable)));
+        self.rules >= PREPARED_SINCE_RULES
+            && chosen
+                .and_then(cells)
+                .is_some_and(|it| Some(it) == cells(due) && Some(it) != published)
     }
 
     /// Whether a variable has been written or removed since this record was published.

@@ -41,7 +41,7 @@ pub use portable_cells::{
     Recount, date_bounds, has_bounds, hides_missing_cells, inherit_units, respell_cells,
     shield_cells, shield_unread_cells,
 };
-pub use scale::{Scale, Sense, nanoseconds_to};
+pub use scale::{POSSIBLE_UNITS, Scale, Sense, nanoseconds_to};
 pub use spans::{Rounding, Span, first_repeat, is_written_alike, same_but_for_nanoseconds, spans};
 pub use ticks::Ticks;
 pub use time::{SECOND, TimeUnits, duration};

@@ -16,6 +16,10 @@ use super::{
 const TIME: [&str; 3] = ["units", "calendar", "dtype"];
 /// Differences of dates are plain numbers. This attribute says what they count.
 const SPAN: &str = "span_units";
+/// The attribute that stands for `units` once a scaling may have converted one unit of time to another.
+pub const POSSIBLE_UNITS: &str = "possible_units";
+const UNITS_OF_TIME: &str =
+    "nanoseconds microseconds milliseconds seconds minutes hours days weeks";
 
 /// The kinds of number, from those that stay what they are under the most arithmetic.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -105,7 +109,9 @@ impl Scale {
 
     /// Removes the attributes that make numbers times.
     pub fn forget_time(attrs: &mut Attrs) {
-        attrs.retain(|name, _| !TIME.contains(&name.as_str()) && name != SPAN);
+        attrs.retain(|name, _| {
+            !TIME.contains(&name.as_str()) && ![SPAN, POSSIBLE_UNITS].contains(&name.as_str())
+        });
     }
 
     /// Refuses two dates, or two durations, unless a number means the same time in each.
@@ -137,15 +143,31 @@ impl Scale {
         self.step().or_else(|| Some(TimeUnits::elapsed(self.span.as_ref()?)?.step))
     }
 
-    /// Refuses to add to these times a quantity in another unit of time, such as plain `hours`, unless
-    /// one of the `factors` that it has been scaled by converts it.
-    pub fn check_added(&self, other: &Self, mut factors: impl Iterator<Item = f64>) -> Result<()> {
-        let theirs = text(&other.ticks.attrs, "units").and_then(TimeUnits::elapsed);
-        let agrees = self.counted().zip(theirs).is_none_or(|(own, theirs)| {
-            let needed = theirs.step as f64 / own as f64;
-            own == theirs.step || factors.any(|factor| (factor / needed - 1.0).abs() < 1e-6)
-        });
-        self.ensure_agrees(agrees, "time", other)
+    /// Refuses to add to these times a quantity with these attributes, if it is in another unit of
+    /// time, such as plain `hours`.
+    pub fn check_added(&self, attrs: &Attrs) -> Result<()> {
+        let theirs = possible_units(attrs);
+        let agrees = |own| theirs.is_empty() || theirs.iter().any(|it| it.1 == own);
+        let mut other = Self::of(attrs);
+        other.span = other.span.or_else(|| text(attrs, POSSIBLE_UNITS).map(Into::into));
+        self.ensure_agrees(self.counted().is_none_or(agrees), "time", &other)
+    }
+
+    /// Corrects the attributes of a quantity that has been multiplied by `factor`. If that converts one
+    /// unit of time to another, it may count either, and so it loses its `units`.
+    pub fn note_scaling(attrs: &mut Attrs, factor: f64) {
+        let mut units = possible_units(attrs);
+        let is_converted = |&(_, step): &(&str, i128)| {
+            let converts = |old: i128| (factor * step as f64 / old as f64 - 1.0).abs() < 1e-6;
+            units.iter().any(|it| converts(it.1)) && units.iter().all(|it| it.1 != step)
+        };
+        let converted = Vec::from_iter(lengths(UNITS_OF_TIME).filter(is_converted));
+        if !converted.is_empty() && Self::of(attrs).sense() == Sense::Quantity {
+            units.extend(converted);
+            let names = Vec::from_iter(units.into_iter().map(|it| it.0)).join(" ");
+            attrs.shift_remove("units");
+            attrs.insert(POSSIBLE_UNITS.into(), names.into());
+        }
     }
 
     fn ensure_agrees(&self, agrees: bool, what: &str, other: &Self) -> Result<()> {
@@ -230,6 +252,18 @@ impl Scale {
         let start = finest.filter(|_| !is_alike).map(|it| Coord { values: none, ..it.clone() });
         chain(&Vec::from_iter(start.iter().chain(&pieces))).map_err(|(_, cause)| cause)
     }
+}
+
+/// The units of time that a quantity may count, with their nanoseconds.
+fn possible_units(attrs: &Attrs) -> Vec<(&str, i128)> {
+    match text(attrs, "units") {
+        Some(units) => Vec::from_iter(TimeUnits::elapsed(units).map(|it| (units.trim(), it.step))),
+        None => lengths(text(attrs, POSSIBLE_UNITS).unwrap_or_default()).collect(),
+    }
+}
+
+fn lengths(units: &str) -> impl Iterator<Item = (&str, i128)> {
+    units.split_whitespace().filter_map(|name| Some((name, TimeUnits::elapsed(name)?.step)))
 }
 
 /// The length to each time that is not missing, from an instant in the calendar of `like`.

@@ -41,8 +41,8 @@ impl Files for LocalFiles {
         if_there(fs::read_dir(folder))?.into_iter().flatten().map(entry).collect()
     }
 
-    fn resolve(&self, folder: &Path) -> io::Result<PathBuf> {
-        folder.canonicalize()
+    fn resolve(&self, path: &Path) -> io::Result<PathBuf> {
+        path.canonicalize()
     }
 }
 

@@ -35,8 +35,8 @@ pub trait Files: Send + Sync {
     /// What is in a folder: nothing, if it is not one.
     fn list(&self, folder: &Path) -> io::Result<Vec<Entry>>;
 
-    /// A folder's path without links or dots, so that its parent is the true one.
-    fn resolve(&self, folder: &Path) -> io::Result<PathBuf>;
+    /// A path without links or dots, so that its name and its parent are the true ones.
+    fn resolve(&self, path: &Path) -> io::Result<PathBuf>;
 
     /// Every file below a folder.
     fn walk(&self, folder: &Path) -> io::Result<Vec<(PathBuf, Stamp)>> {

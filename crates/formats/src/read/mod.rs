@@ -320,18 +320,10 @@ impl Address {
         files.vouch(open)
     }
 
-    /// A hash that is the same for an unchanged variable with these `labels`, however its folder is spelt.
+    /// A hash that is the same for an unchanged variable with these `labels`, by whichever path or
+    /// symbolic link it is named.
     pub fn mark(&self, files: &dyn Files, labels: Digest) -> Result<u64> {
-        let place = match self.root.parent().zip(self.root.file_name()) {
-            Some((folder, name)) if folder.as_os_str().is_empty() => {
-                files.resolve(Path::new(".")).map(|it| it.join(name))
-            }
-            Some((folder, name)) if files.reaches(folder) => {
-                files.resolve(folder).map(|it| it.join(name))
-            }
-            _ => Ok(self.root.clone()),
-        };
-        let place = place.map_err(|cause| fault(&cause))?;
+        let place = files.resolve(&self.root).map_err(|cause| fault(&cause))?;
         // The nodes have a URL where a client has a path.
         let names = place.iter().skip_while(|it| *it == "file:" || *it == "/");
         let names = Vec::from_iter(names.map(|it| it.as_encoded_bytes()));

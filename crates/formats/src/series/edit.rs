@@ -51,20 +51,6 @@ pub struct Appended {
     pub key: Option<Key>,
 }
 
-impl LaterMeanings {
-    /// The part that still guards an array once a job has changed its cells. If the job has changed
-    /// its shape too, it may have cut steps that are to be appended again.
-    #[must_use]
-    pub fn after_job(&self, keeps_shape: bool) -> Self {
-        let (mut kept, none) = (Self::default(), Meaning::default());
-        kept.note_variable(self.of_variable(none.clone()).only_mappings(), &none);
-        if keeps_shape {
-            (kept.unkept, kept.sources) = (self.unkept.clone(), self.sources.clone());
-        }
-        kept
-    }
-}
-
 impl<'a> Labelled<'a> {
     /// Refuses new cells that measure something else than the array's do, or at another level or
     /// place. `dim` is the dimension of an append.

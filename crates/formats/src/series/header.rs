@@ -199,20 +199,28 @@ impl Question {
         }
         if let Some(dim) = dim {
             labels = coords::join(labels, &headers, dim, self.key.as_ref())?;
-            if self.marks_files() {
-                let mut record = LaterMeanings::read(&labels.attrs);
-                record.sources = Sources::of(headers.iter().map(|it| it.mark), dim);
-                record.write(&mut labels.attrs);
+        }
+        if first.mark != 0 {
+            let mut record = LaterMeanings::read(&labels.attrs);
+            let own = Sources::of(&Vec::from_iter(headers.iter().map(|it| it.mark)));
+            match self.onto {
+                Some(_) => record.sources = own,
+                None => record.sources.restored_from(&own),
             }
+            record.write(&mut labels.attrs);
         }
         Ok((order::series(headers, dim.as_deref())?, labels))
     }
 
-    /// Whether the files may be appended to an array that has no key to tell a repeat by.
-    fn marks_files(&self) -> bool {
-        self.onto.is_some()
-            && self.dim.is_some()
-            && self.key.as_ref().is_none_or(|it| it.labels.is_empty())
+    /// Whether a file's steps may come to lie along a dimension that has no labels to tell a repeat by.
+    fn marks_files(&self, schema: &Schema, coords: &[Coord]) -> bool {
+        let is_bare =
+            |dim: &String| cf::index(coords, dim).is_none() && cf::clocks(coords, dim).is_empty();
+        let takes_any_step = self.key.as_ref().map(|it| it.labels.is_empty());
+        match self.onto {
+            Some(_) => self.dim.is_some() && takes_any_step != Some(false),
+            None => takes_any_step == Some(true) || schema.dims.iter().any(is_bare),
+        }
     }
 
     /// The files that have cells, checked and in order.
@@ -258,7 +266,8 @@ impl Question {
         let unkept = later.unkept.for_joining(self.dim.as_deref().unwrap_or_default());
         let left_out = room::left_out(&labels.attrs).map(Into::into).collect();
         let digest = Digest::of_value(&labels);
-        let mark = if self.marks_files() { address.mark(&**files, digest)? } else { 0 };
+        let is_marked = self.marks_files(&schema, &labels.coords);
+        let mark = if is_marked { address.mark(&**files, digest)? } else { 0 };
         let new_axis = match self.dim.as_deref() {
             None => schema.dims.is_empty().then_some(ExportedGrid::SCALAR_AXIS),
             dim => dim

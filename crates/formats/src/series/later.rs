@@ -5,6 +5,8 @@
 //! unknown, so the record is an attribute that users never see. It also has the grid mapping,
 //! which a file keeps in a variable of its own.
 
+mod fate;
+mod sequence;
 mod sources;
 mod unkept;
 
@@ -13,6 +15,7 @@ use std::collections::BTreeMap;
 use halocline_core::{Attrs, Coord, CoordValues, DType, Labels, Result};
 use serde::{Deserialize, Serialize};
 
+pub use self::fate::{Fate, Fates, Order};
 pub(super) use self::{sources::Sources, unkept::Unkept};
 use super::Labelled;
 use crate::cf::{self, Meaning, Rounding, Span};
@@ -31,7 +34,7 @@ pub struct LaterMeanings {
     rewritten: BTreeMap<String, Rounding>,
     #[serde(default, skip_serializing_if = "Unkept::is_empty")]
     pub(super) unkept: Unkept,
-    /// The files that were appended, or in a new part, those that it comes from.
+    /// The files that made the array or were appended, or in a new part, those that it comes from.
     #[serde(default, skip_serializing_if = "Sources::is_empty")]
     pub(super) sources: Sources,
 }
@@ -100,6 +103,17 @@ impl LaterMeanings {
         }
         self.sources.add(&new.sources, dim);
         Ok(())
+    }
+
+    /// The part that still guards an array once a job has replaced it.
+    #[must_use]
+    pub fn after_job(&self, fates: &Fates) -> Self {
+        Self {
+            variable: self.variable.clone().only_mappings(),
+            unkept: self.unkept.after_job(fates),
+            sources: self.sources.after_job(fates),
+            ..Self::default()
+        }
     }
 
     /// Records what the file of a region that covers the whole array says of its steps.

@@ -28,7 +28,7 @@ pub use agree::same_values;
 pub use edit::{Appended, Labelled};
 use halocline_core::{Digest, Packing, Region, Schema};
 pub use header::{Header, Question, Survey};
-pub use later::LaterMeanings;
+pub use later::{Fate, Fates, LaterMeanings, Order};
 pub use reader::{Pass, Reader};
 pub use room::LEFT_OUT;
 use serde::{Deserialize, Serialize};

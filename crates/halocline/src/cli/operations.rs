@@ -101,8 +101,8 @@ pub struct Generate {
     /// The kind of data: simple, in kelvin; or ocean, in Celsius with a sea floor and moving ice
     #[arg(long, default_value_t)]
     field: Field,
-    /// float32 or float64
-    #[arg(long, default_value = "float32")]
+    /// It can only be float32
+    #[arg(long, default_value = "float32", hide = true)]
     dtype: DType,
     /// Replace an imported or uploaded array
     #[arg(long)]

@@ -13,7 +13,8 @@ use halocline_core::{
     ensure, error,
 };
 use halocline_formats::{
-    Meaning, NOT_A_TIME, Scale, Sense, counts_time, label, positions, same_but_for_nanoseconds,
+    LEFT_OUT, Mappings, Meaning, NOT_A_TIME, POSSIBLE_UNITS, Scale, Sense, counts_time, label,
+    positions, same_but_for_nanoseconds,
 };
 
 pub use self::moved::{exact_floats, float_type};
@@ -272,7 +273,19 @@ impl Described {
     /// For a result that is a truth or a count.
     pub fn drop_units(&mut self) {
         self.keep_only(Sense::Quantity);
-        Arc::make_mut(&mut self.attrs).shift_remove("units");
+        Arc::make_mut(&mut self.attrs).retain(|name, _| name != "units" && name != POSSIBLE_UNITS);
+    }
+
+    /// For cells that have been multiplied by a number, which may have converted them.
+    pub fn note_scaling(&mut self, factor: f64) {
+        Scale::note_scaling(Arc::make_mut(&mut self.attrs), factor);
+    }
+
+    /// Drops what describes the grid that the cells have left.
+    pub fn drop_grid(&mut self) {
+        self.coords.retain(|it| !it.dims.is_empty() || Mappings::of([&it.coord.attrs]).is_empty());
+        let names = ["grid_mapping", LEFT_OUT, Meaning::GRID_ENDS, Meaning::GRID_HASHES];
+        Arc::make_mut(&mut self.attrs).retain(|name, _| !names.contains(&name.as_str()));
     }
 
     /// What its cells' numbers mean.

@@ -59,6 +59,17 @@ impl Frame<'_> {
         }
     }
 
+    /// A term's number, if it is the same in every cell.
+    pub fn constant_of(&self, term: Term) -> Option<f64> {
+        match term {
+            Term::Number(number) => Some(number.float()),
+            Term::Cells(id) => {
+                let (cell, dtype) = (self.scalar(id)?, self.dtype(id));
+                Some(Weak::of_cell(dtype, &cell[..dtype.size()]).float())
+            }
+        }
+    }
+
     /// Whether a term is not 0.
     pub fn truth(&mut self, term: Term) -> Result<Id> {
         match term {

@@ -2,11 +2,10 @@
 
 use std::{
     cmp::{self, Ordering},
-    iter::successors,
     sync::Arc,
 };
 
-use halocline_core::{Action, Binary, DType, Function, Map, Operand, Result, Scalar, ensure};
+use halocline_core::{Binary, DType, Function, Operand, Result, ensure};
 use halocline_formats::{Scale, Sense};
 
 use super::{
@@ -15,32 +14,10 @@ use super::{
     functions::{BinaryOp, compares},
 };
 use crate::{
-    graph::Id,
     labels::Described,
     types::{self, Weak},
     value::Value,
 };
-
-/// What a function of one array multiplies it by, if it scales it or keeps its units.
-fn factor_of(map: &Map) -> Option<f64> {
-    let number = |bytes: Scalar| match map.input {
-        DType::Float64 => f64::from_le_bytes(bytes),
-        DType::Float32 => f32::from_bits(u64::from_le_bytes(bytes) as u32).into(),
-        _ => u64::from_le_bytes(bytes) as f64,
-    };
-    use Function::{Abs, Add, Cast, FillNa, Maximum, Minimum, Named, Negative, Subtract};
-    let roundings = ["floor", "ceil", "rint", "trunc"];
-    match (map.function, &map.constants[..]) {
-        (Cast(_) | Add | Subtract | Negative | Abs | Minimum | Maximum | FillNa, _) => Some(1.0),
-        (Named { name, .. }, _) if roundings.contains(&&*name) => Some(1.0),
-        (Function::Multiply, &[None, Some(by)] | &[Some(by), None]) => Some(number(by)),
-        (Function::Divide, &[None, Some(by)]) => Some(1.0 / number(by)),
-        (Named { name, .. }, &[None, Some(by)]) if &*name == "floor_divide" => {
-            Some(1.0 / number(by))
-        }
-        _ => None,
-    }
-}
 
 impl Lowering<'_> {
     pub(super) fn binary(&mut self, input: Value, op: BinaryOp, with: &Binary) -> Result<Value> {
@@ -48,8 +25,8 @@ impl Lowering<'_> {
         if matches!(op.function, Function::Add | Function::Subtract)
             && let Some(array) = argument.array()
         {
-            self.check_added(&input, array)?;
-            self.check_added(array, &input)?;
+            input.labels.scale().check_added(&array.labels.attrs)?;
+            array.labels.scale().check_added(&input.labels.attrs)?;
         }
         let (rank, own_labels) = (input.dims().len(), input.labels.clone());
         let (mut value, other) = self.meet(input, &argument, with.by.as_deref())?;
@@ -102,24 +79,19 @@ impl Lowering<'_> {
             if let Some(scale) = multiple(left, right).or_else(turned) {
                 scale.mark(Arc::make_mut(&mut value.labels.attrs));
             }
+            let frame = value.frame(&mut self.graph);
+            match (op.function, frame.constant_of(a), frame.constant_of(b)) {
+                (Function::Divide, _, Some(by)) => value.labels.note_scaling(1.0 / by),
+                (Function::Multiply, _, Some(by)) | (Function::Multiply, Some(by), _) => {
+                    value.labels.note_scaling(by);
+                }
+                _ => {}
+            }
         }
         if compares(op.function) {
             value.labels.drop_units();
         }
         Ok(value.with(&self.graph, operator))
-    }
-
-    /// A quantity keeps its `units` when it is scaled, so its last steps may have converted it.
-    fn check_added(&self, times: &Value, added: &Value) -> Result<()> {
-        let undo = |&(id, factor): &(Id, f64)| {
-            let operator = &self.graph.operators[id];
-            let (Action::Map(map), &[input]) = (&operator.action, &operator.inputs[..]) else {
-                return None;
-            };
-            Some((input, factor * factor_of(map)?)).filter(|_| !self.relabelled.contains(&id))
-        };
-        let factors = successors(Some((added.operator, 1.0)), undo).map(|(_, factor)| factor);
-        times.labels.scale().check_added(&added.labels.scale(), factors)
     }
 
     pub(super) fn unary(&mut self, mut value: Value, function: Function) -> Result<Value> {

@@ -314,7 +314,8 @@ impl Lowering<'_> {
     pub(super) fn by_weights(&mut self, input: &Value, regrid: &Regrid) -> Result<Value> {
         let Regrid { dims, rows, columns, weights, to } = regrid;
         let matrix = [self.argument(rows)?, self.argument(columns)?, self.argument(weights)?];
-        let (value, matrix) = self.broadcast(input, matrix.each_ref())?;
+        let (mut value, matrix) = self.broadcast(input, matrix.each_ref())?;
+        value.labels.drop_grid();
         let (along, count) =
             (value.axes(dims)?, to.iter().map(|it| it.1).fold(1, u64::saturating_mul));
         let most = limits::LINE_RESULTS;

@@ -28,27 +28,28 @@ mod windows;
 use std::collections::BTreeSet;
 
 use halocline_core::{
-    Action, Apply, Attrs, Fold, Function, Labels, Operand, Result, ScanKind, Step, Stored, ensure,
-    error, limits,
+    Action, Apply, Attrs, Fold, Function, Operand, Result, ScanKind, Step, Stored, ensure, error,
+    limits,
 };
 
 use self::broadcast::Argument;
 pub use self::{expect::coord_hash, functions::BinaryOp, regrid::List, senses::kept_by};
 use crate::{
     Source,
-    graph::{Frame, Graph, Id},
+    graph::{Frame, Graph},
     grids::Site,
+    guards::Sizes,
     inline,
     labels::Described,
     value::Value,
 };
 
-/// The graph of all the steps, and the last one's result.
+/// The graph of all the steps, the last one's result, and the sizes of each one's.
 pub fn lower(
     sources: &[Source],
     steps: &[Step],
     is_wanted: &dyn Fn() -> bool,
-) -> Result<(Graph, Value)> {
+) -> Result<(Graph, Value, Vec<Sizes>)> {
     let mut graph = Graph::default();
     let read = |(place, source): (usize, &Source)| {
         let (schema, grid) = (source.schema.clone(), Some(place));
@@ -60,12 +61,11 @@ pub fn lower(
     };
     let opened: Vec<_> = sources.iter().enumerate().map(read).collect::<Result<_>>()?;
     let mut current = opened[0].clone();
-    let (results, relabelled) = (Vec::new(), BTreeSet::new());
-    let mut lowering = Lowering { graph, sources, opened, results, values_bytes: 0, relabelled };
+    let mut lowering = Lowering { graph, sources, opened, results: Vec::new(), values_bytes: 0 };
     let (used, mut counted) =
         (BTreeSet::from_iter(steps.iter().flat_map(used_by)), BTreeSet::new());
     lowering.opened.iter().for_each(|source| _ = source.labels.unshared_bytes(&mut counted));
-    let (mut kept_bytes, mut moved_bytes) = (0, 0);
+    let (mut kept_bytes, mut moved_bytes, mut sizes) = (0, 0, Vec::new());
     for (place, step) in steps.iter().enumerate() {
         ensure!(is_wanted(), Unavailable, "the plan's caller has gone");
         lowering.graph.step = place;
@@ -92,8 +92,9 @@ pub fn lower(
             limits::KEPT_LABEL_BYTES >> 20
         );
         lowering.results.push(kept);
+        sizes.push(current.sizes());
     }
-    Ok((lowering.graph, current))
+    Ok((lowering.graph, current, sizes))
 }
 
 /// Whether a step makes coordinates anew, cell by cell, which takes time.
@@ -113,7 +114,7 @@ fn moves_labels(step: &Step) -> bool {
 }
 
 /// The steps whose results a step names.
-fn used_by(step: &Step) -> Vec<usize> {
+pub fn used_by(step: &Step) -> Vec<usize> {
     let operands = match step {
         Step::Recall { step } => return vec![*step],
         Step::Cumsum { reset: other, .. } | Step::Shift { fill_value: other, .. } => {
@@ -147,8 +148,6 @@ struct Lowering<'a> {
     /// Each step's so far, if another step uses it. Each may have its own copy of the labels.
     results: Vec<Option<Value>>,
     values_bytes: usize,
-    /// The operators whose cells have been given `units`, which hold whatever came before.
-    relabelled: BTreeSet<Id>,
 }
 
 impl Lowering<'_> {
@@ -214,13 +213,7 @@ impl Lowering<'_> {
             Step::Clip { min, max } => self.clip(input, min.as_ref(), max.as_ref()),
             Step::Rename { names } => relabel::rename(input, names),
             Step::DropVars { names } => relabel::drop_vars(input, names),
-            Step::AssignAttrs { attrs } => {
-                self.relabelled.extend(attrs.contains_key("units").then_some(input.operator));
-                Ok(relabel::with_attrs(input, |own| {
-                    own.extend(attrs.clone());
-                    Labels::drop_packing(own);
-                }))
-            }
+            Step::AssignAttrs { attrs } => Ok(relabel::assign_attrs(input, attrs)),
             Step::DropAttrs {} => Ok(relabel::with_attrs(input, Attrs::clear)),
             Step::KeepAttrs { of } => match self.argument(of)? {
                 Argument::Array(earlier) => Ok(relabel::keep_attrs(input, &earlier)),

@@ -36,7 +36,7 @@ impl Lowering<'_> {
             DType::Float32 if !named.takes_float32() => DType::Float64,
             _ => types::total(output),
         };
-        let mut arguments = Vec::new();
+        let (mut arguments, last) = (Vec::new(), frame.constant_of(terms[arity - 1]));
         for term in terms {
             let rounded = frame.convert(term, output)?;
             arguments.push(frame.cast(rounded, wide)?);
@@ -49,6 +49,9 @@ impl Lowering<'_> {
             && value.labels.scale().step().is_some_and(|step| step != 1);
         if name == "floor_divide" && !is_part {
             value.labels.keep_only(Sense::Quantity);
+        }
+        if let Some(by) = last.filter(|_| name == "floor_divide") {
+            value.labels.note_scaling(1.0 / by);
         }
         // TEOS-10 gives another quantity, which the salinity's name and units do not describe.
         if matches!(named.types, Types::Wide) {

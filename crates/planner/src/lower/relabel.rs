@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use halocline_core::{Attrs, Labels, Result, ensure, limits};
-use halocline_formats::Sense;
+use halocline_formats::{POSSIBLE_UNITS, Sense};
 
 use crate::value::Value;
 
@@ -50,6 +50,16 @@ pub fn drop_vars(mut value: Value, names: &[String]) -> Result<Value> {
     }
     value.labels.drop_coords(names);
     Ok(value)
+}
+
+pub fn assign_attrs(value: Value, attrs: &Attrs) -> Value {
+    with_attrs(value, |own| {
+        if attrs.contains_key("units") {
+            own.shift_remove(POSSIBLE_UNITS);
+        }
+        own.extend(attrs.clone());
+        Labels::drop_packing(own);
+    })
 }
 
 /// Adds those attributes of an earlier result that the array lacks, but none that would make its

@@ -1,12 +1,18 @@
-//! The files that have been appended to an array, where no label tells its steps apart.
+//! The files that have made an array or been appended to it, where no label tells its steps apart.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use halocline_core::{Result, ensure, limits};
 use serde::{Deserialize, Serialize};
 
+use super::Fates;
+
 /// The hexadecimal digits of one file's mark.
 const DIGITS: usize = 16;
+
+/// In place of a dimension, for the files of one import. Those that made an array would be a repeat
+/// along any.
+const IMPORT: &str = "";
 
 /// For each dimension, the marks of its files as one text, from the earliest.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,24 +20,44 @@ pub struct Sources(BTreeMap<String, String>);
 
 impl Sources {
     /// Those of one part, given a hash of each file's place and state.
-    pub fn of(marks: impl Iterator<Item = u64>, dim: &str) -> Self {
-        Self([(dim.into(), marks.map(|mark| format!("{mark:0DIGITS$x}")).collect())].into())
+    pub fn of(marks: &[u64]) -> Self {
+        let last = &marks[marks.len().saturating_sub(limits::APPENDED_FILES)..];
+        Self(
+            [(IMPORT.into(), last.iter().map(|mark| format!("{mark:0DIGITS$x}")).collect())].into(),
+        )
     }
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
-    /// The marks of a part. A series may be joined along another dimension than the one that grows.
     fn all(&self) -> impl Iterator<Item = &[u8]> {
         self.0.values().flat_map(|marks| marks.as_bytes().chunks(DIGITS))
     }
 
-    /// Refuses a part that has a file which was appended along `dim` before.
+    /// Adds the files of the import that restores an array with this record.
+    pub fn restored_from(&mut self, export: &Self) {
+        self.add(export, IMPORT);
+    }
+
+    /// Those whose steps are all still there once a job has replaced the array.
+    pub fn after_job(&self, fates: &Fates) -> Self {
+        let follow = |(dim, marks): (&String, &String)| {
+            let dim = match dim.as_str() {
+                IMPORT => fates.values().all(|it| it.keeps_length()).then_some(dim)?,
+                _ => &fates.get(dim).filter(|it| it.keeps_length())?.dim,
+            };
+            Some((dim.clone(), marks.clone()))
+        };
+        Self(self.0.iter().filter_map(follow).collect())
+    }
+
+    /// Refuses a part that has a file which made the array, or was appended along `dim` before.
     pub fn check(&self, new: &Self, dim: &str) -> Result<()> {
         let own = BTreeSet::from_iter(new.all());
-        let earlier = self.0.get(dim).map_or("", String::as_str).as_bytes();
-        let repeats = BTreeSet::from_iter(earlier.chunks(DIGITS).filter(|it| own.contains(it)));
+        let earlier = [IMPORT, dim].into_iter().filter_map(|dim| self.0.get(dim));
+        let earlier = earlier.flat_map(|marks| marks.as_bytes().chunks(DIGITS));
+        let repeats = BTreeSet::from_iter(earlier.filter(|it| own.contains(it)));
         let which = match own.len() {
             1 => "this file".into(),
             _ => format!("{} of these files", repeats.len()),
@@ -65,9 +91,9 @@ mod tests {
     #[test]
     fn only_the_earliest_files_are_forgotten() {
         let (mut all, most) = (Sources::default(), limits::APPENDED_FILES as u64);
-        all.add(&Sources::of(0..most, "obs"), "obs");
-        all.add(&Sources::of(most..=most, "obs"), "obs");
-        let is_new = |mark, dim| all.check(&Sources::of(mark..=mark, dim), dim).is_ok();
+        all.add(&Sources::of(&Vec::from_iter(0..most)), "obs");
+        all.add(&Sources::of(&[most]), "obs");
+        let is_new = |mark, dim| all.check(&Sources::of(&[mark]), dim).is_ok();
         assert_eq!([0, 1, most, most + 1].map(|it| is_new(it, "obs")), [true, false, false, true]);
         assert!(is_new(1, "station"));
     }

@@ -8,6 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use halocline_core::{Coord, CoordValues, DType, Digest, Result, ensure, limits};
 use serde::{Deserialize, Serialize};
 
+use super::{
+    fate::{Fates, Order},
+    sequence::{Instant, Sequence},
+};
 use crate::{
     cf::{self, ASSUME_SAME, NOT_A_TIME, Rounding, SECOND, Ticks, UnsureDate},
     exact,
@@ -21,14 +25,11 @@ const CENTURY_STARTS: i64 = 50;
 /// The most days in a record. Past that, only their span is known.
 const DAYS: usize = 1 << 15;
 
-/// The dates at the start of a [`Sequence`] that are kept one by one.
-const FIRST_DATES: usize = 256;
+/// In place of a hash, once a job has moved the cells that it labelled.
+const UNKNOWN: &str = "unknown";
 
 /// Days start this many seconds early, so that a midnight which was rounded down stays in its own.
 const DAY_STARTS_EARLY: i64 = 600;
-
-/// Seconds since 1970, and nanoseconds.
-type Instant = (i64, i64);
 
 /// A record of coordinates that were not kept. Its size is bounded.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,51 +45,6 @@ pub struct Unkept {
     /// All of those `dates` that are the time of the cells.
     #[serde(default)]
     times: BTreeMap<String, Sequence>,
-}
-
-/// A hash of some dates in their order, which is the same however they were cut into parts.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Sequence {
-    len: u64,
-    hash: u64,
-    /// The milliseconds of the first ones, and the sum of all.
-    first: Vec<i64>,
-    sum: i64,
-    /// The most by which float32 can have moved one.
-    slack: u64,
-}
-
-impl Sequence {
-    /// Files round a time in their own ways, so only its milliseconds count.
-    fn of(date: Option<Instant>, slack: u64) -> Self {
-        let millis = date
-            .map(|(whole, nanos)| whole.wrapping_mul(1000).wrapping_add((nanos / 500_000 + 1) / 2));
-        let hash = Digest::of_value(&millis).number() as u64;
-        let sum = millis.unwrap_or(0);
-        Self { len: 1, hash, first: vec![sum], sum, slack }
-    }
-
-    fn then(mut self, next: Self) -> Self {
-        self.first.extend(next.first);
-        self.first.truncate(FIRST_DATES);
-        let shift = 0x9e37_79b9_7f4a_7c15_u64.wrapping_pow(next.len as u32);
-        Self {
-            len: self.len.saturating_add(next.len),
-            hash: self.hash.wrapping_mul(shift).wrapping_add(next.hash),
-            first: self.first,
-            sum: self.sum.wrapping_add(next.sum),
-            slack: self.slack.max(next.slack),
-        }
-    }
-
-    /// No hash outlasts the rounding of float32, so the first dates and the sum stand in for it there.
-    fn agrees(&self, other: &Self) -> bool {
-        let slack = self.slack.saturating_add(other.slack);
-        let distance = |a: i64, b: i64| a.wrapping_sub(b).unsigned_abs();
-        self.hash == other.hash
-            || distance(self.sum, other.sum) < slack.saturating_mul(self.len)
-                && self.first.iter().zip(&other.first).all(|(a, b)| distance(*a, *b) <= slack)
-    }
 }
 
 /// One way to read the dates of a coordinate.
@@ -134,7 +90,7 @@ impl Unkept {
         for Reading { name, dates, slack } in readings {
             if are_steps {
                 let all = dates.into_iter().map(|date| Sequence::of(date, slack));
-                record.times.insert(name, all.fold(Sequence::default(), Sequence::then));
+                record.times.insert(name, all.fold(Sequence::EMPTY, Sequence::then));
             } else {
                 // An unsure date's rank is a day already.
                 let day = |(whole, _): Instant| match name.contains('?') {
@@ -164,14 +120,28 @@ impl Unkept {
     pub fn check_places(&self, new: &Self, dim: &str) -> Result<()> {
         for (name, own) in new.times.iter().filter(|it| !lies_along(it.0, dim)) {
             // Some earlier steps may have come without dates.
+            let Some(due) = self.times.get(name).filter(|due| due.len == own.len) else { continue };
+            let (agrees, other) = (due.agrees(own), dim_of(name));
             ensure!(
-                self.times.get(name).is_none_or(|due| due.len != own.len || due.agrees(own)),
+                agrees.is_some(),
                 Invalid,
-                "it has other dates along {:?}; store it as another array, {ASSUME_SAME}",
-                dim_of(name)
+                "it may have other dates along {other:?}, which cannot be told since a job has moved \
+                 the array's steps, or since too many are rounded to float32; store it as another \
+                 array, {ASSUME_SAME}"
+            );
+            ensure!(
+                agrees == Some(true),
+                Invalid,
+                "it has other dates along {other:?}; store it as another array, {ASSUME_SAME}"
             );
         }
         for (name, own) in &new.places {
+            ensure!(
+                self.places.get(name).is_none_or(|due| due != UNKNOWN),
+                Invalid,
+                "its coordinate {name:?} cannot be compared with an earlier part's, since a job has \
+                 moved the array's cells; store it as another array, {ASSUME_SAME}"
+            );
             ensure!(
                 self.places.get(name).is_none_or(|due| exact::agree(own, due)),
                 Invalid,
@@ -202,6 +172,35 @@ impl Unkept {
         Ok(())
     }
 
+    /// What still holds once a job has replaced the array.
+    pub fn after_job(&self, fates: &Fates) -> Self {
+        let follow = |name: &String| {
+            let fate = fates.get(dim_of(name))?;
+            Some((format!("{}{}", fate.dim, &name[dim_of(name).len()..]), fate))
+        };
+        let whole = |name| follow(name).filter(|it| it.1.keeps_length()).map(|it| it.0);
+        let place = |(name, hash): (&String, &String)| match fates.get(name) {
+            Some(fate) if fate.order == Order::Same => (fate.dim.clone(), hash.clone()),
+            Some(fate) => (fate.dim.clone(), UNKNOWN.into()),
+            None => (name.clone(), hash.clone()),
+        };
+        let times = self.times.iter().filter_map(|(name, dates)| {
+            let (name, fate) = follow(name)?;
+            let dates = match fate.order {
+                Order::Same => dates.clone(),
+                Order::Reversed => dates.reversed(),
+                Order::Other => Sequence::unknown(fate.len),
+            };
+            Some((name, dates))
+        });
+        Self {
+            places: self.places.iter().map(place).collect(),
+            dates: self.dates.iter().filter_map(|it| Some((whole(it.0)?, *it.1))).collect(),
+            days: self.days.iter().filter_map(|it| Some((whole(it.0)?, it.1.clone()))).collect(),
+            times: times.collect(),
+        }
+    }
+
     /// Takes the dates of a region that has replaced every cell.
     pub fn replace_times(&mut self, region: &Self) {
         for (name, own) in &region.times {
@@ -224,7 +223,7 @@ impl Unkept {
         for (name, own) in new.times {
             if self.times.len() < limits::COORDS || self.times.contains_key(&name) {
                 let earlier = self.times.remove(&name).filter(|_| lies_along(&name, dim));
-                self.times.insert(name, earlier.unwrap_or_default().then(own));
+                self.times.insert(name, earlier.unwrap_or(Sequence::EMPTY).then(own));
             }
         }
         for (name, [first, last]) in new.dates {
