@@ -1,6 +1,6 @@
 """What guards an array's appends holds from its first import on, and follows a job in place."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import numpy as np
@@ -12,6 +12,7 @@ from importing import READERS, Importer, importer
 from support import fresh
 from test_told_apart import in_zone, saved
 
+Step = Callable[[halocline.Plan], halocline.Plan]
 REPEAT = "already has the cells of this file"
 DAYS = np.array([1.0, 2, 4])
 
@@ -68,7 +69,8 @@ def test_files_are_still_known_after_a_renaming_or_a_transposition(site: Importe
     array = site.load(reading(site, 1))
     site.cluster.run("import", second := reading(site, 2), array.name, "--append-dim=obs")
     site.cluster.run("import", third := reading(site, 3), array.name, "--append-dim=obs")
-    for step in [lambda x: x.T, lambda x: x.rename(obs="n"), lambda x: x.rename(n="obs").T]:
+    steps: list[Step] = [lambda x: x.T, lambda x: x.rename(obs="n"), lambda x: x.rename(n="obs").T]
+    for step in steps:
         step(site.client[array.name]).submit(array.name, overwrite=True).result()
     for path in second, third:
         assert REPEAT in site.refusal(path.as_uri(), "--append-dim=obs", name=array.name)
@@ -102,13 +104,13 @@ def station(site: Importer, number: int, days: np.ndarray, dtype: str = "f8") ->
 
 
 BY_SITE = "--variable=sst", "--append-dim=site"
-SAME_ORDER = {
+SAME_ORDER: dict[str, Step] = {
     "anomaly": lambda x: x - x[:, ::-1].mean("obs"),
     "difference": lambda x: x - x.shift(obs=1),
     "twice": lambda x: x[:, ::-1][:, ::-1],
     "across": lambda x: x[::-1],
 }
-OTHER_ORDER = {
+OTHER_ORDER: dict[str, Step] = {
     "list": lambda x: x.isel(obs=[1, 0, 2]),
     "roll": lambda x: x.roll(obs=1),
     "shift": lambda x: x.shift(obs=1),

@@ -53,7 +53,7 @@ def add(a: Any, b: Any) -> Any:
 
 
 def along_t(array: Any, **options: Any) -> Any:
-    cores = {"input_core_dims": [["t"]], "output_core_dims": [["t"]]}
+    cores: dict[str, Any] = {"input_core_dims": [["t"]], "output_core_dims": [["t"]]}
     return xr.apply_ufunc(lambda it: np.asarray(it).cumsum(-1), array, **cores, **options)
 
 
