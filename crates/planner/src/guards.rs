@@ -3,7 +3,7 @@
 //! They name dimensions and coordinates, and some depend on the order of the steps. So a [`Trail`]
 //! follows the source through the plan.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map::Entry};
 
 use halocline_core::{Attrs, Key, Keys, Result, Step};
 use halocline_formats::{Fate, Fates, LaterMeanings, Order};
@@ -117,9 +117,9 @@ pub fn after_job(
     // On other dimensions, or on another grid with their names, its cells may be in another projection.
     let mut fates = trail.fates;
     for (dim, old) in Fate::of_part(&source.schema, &source.schema.region) {
-        if !fates.contains_key(&dim) {
+        if let Entry::Vacant(place) = fates.entry(dim) {
             let Some(fate) = made_anew(old, source, steps, output)? else { return Ok(records) };
-            fates.insert(dim, fate);
+            place.insert(fate);
         }
     }
     let own = LaterMeanings::read(&labels.attrs).after_job(&Fate::of_part(&source.schema, whole));

@@ -14,6 +14,7 @@ use std::{
 use bytes::Bytes;
 use halocline_core::{Error, ErrorKind};
 pub use local::{LocalFile, LocalFiles, if_there};
+pub(crate) use panics::contain;
 pub use panics::is_parsing;
 pub use pattern::{Listing, is_pattern};
 pub(crate) use pinned::{Pinned, Pins};

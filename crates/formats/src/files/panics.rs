@@ -12,7 +12,7 @@ pub fn is_parsing() -> bool {
 }
 
 /// Runs a parser. What it has touched must not be used again after an error.
-pub(super) fn contain<T>(parse: impl FnOnce() -> Result<T>) -> Result<T> {
+pub(crate) fn contain<T>(parse: impl FnOnce() -> Result<T>) -> Result<T> {
     survive(parse).map_err(|cause| {
         error!(Corrupt, "it broke the library that reads it, and is probably damaged: {cause}")
     })?

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     cf::{self, Meaning, Ranges, Scale},
-    files::{Files, about_file, changed, fault},
+    files::{Files, about_file, changed, contain, fault},
     grid,
     integrity::ExportedGrid,
     read::{Address, Description, Joined, Waivers},
@@ -267,7 +267,7 @@ impl Question {
         let left_out = room::left_out(&labels.attrs).map(Into::into).collect();
         let digest = Digest::of_value(&labels);
         let is_marked = self.marks_files(&schema, &labels.coords);
-        let mark = if is_marked { address.mark(&**files, digest)? } else { 0 };
+        let mark = if is_marked { contain(|| address.mark(&**files, digest))? } else { 0 };
         let new_axis = match self.dim.as_deref() {
             None => schema.dims.is_empty().then_some(ExportedGrid::SCALAR_AXIS),
             dim => dim

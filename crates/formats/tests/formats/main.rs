@@ -10,7 +10,7 @@ mod zarr;
 
 use std::{fmt::Debug, path::Path};
 
-use halocline_core::{Attrs, Coord, CoordValues, DType, Result};
+use halocline_core::{Attrs, Coord, CoordValues, DType, Labels, Result};
 use halocline_formats::{Question, Source};
 use serde_json::Value;
 
@@ -42,6 +42,13 @@ fn sparse() -> Question {
 fn open_sparse(path: &Path, variable: Option<&str>) -> Result<Source> {
     let question = Question { variable: variable.map(Into::into), ..sparse() };
     Source::open_many(&[path.to_owned()], question, |_| {})
+}
+
+/// A source's labels, without the record of which files they came from.
+fn unmarked(source: &Source) -> Labels {
+    let mut labels = source.labels.clone();
+    labels.attrs.shift_remove(Labels::LATER_MEANINGS);
+    labels
 }
 
 fn read_all(path: &Path, variable: Option<&str>) -> Result<Vec<u8>> {

@@ -52,7 +52,7 @@ fn the_only_data_variable_is_decoded_with_its_labels() {
         let due = [2194.0, f32::NAN, 0.0, -32768.0].map(|x| x * 0.01 + 273.15);
         assert_eq!(source.schema.dtype, DType::Float32);
         assert_eq!(source.read(&source.schema.region), Ok(bytes(&due)));
-        assert_eq!(source.labels.attrs, attrs(json!({"range": [1.5, "NaN"]})));
+        assert_eq!(crate::unmarked(&source).attrs, attrs(json!({"range": [1.5, "NaN"]})));
         source.labels.coords.sort_by_key(|coord| coord.name.clone());
         let due = [
             coord("depth", &[], numbers(DType::Float64, &[2.5]), json!({})),

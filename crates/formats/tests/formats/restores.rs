@@ -26,7 +26,7 @@ fn restore(file: &[u8]) -> Option<(Vec<u8>, Labels)> {
     let path = tempfile::NamedTempFile::new().unwrap();
     fs::write(&path, file).unwrap();
     let source = Source::open(path.path(), None).ok()?;
-    Some((source.read(&source.schema.region).ok()?, source.labels))
+    Some((source.read(&source.schema.region).ok()?, crate::unmarked(&source)))
 }
 
 #[test]

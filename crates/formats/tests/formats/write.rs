@@ -57,7 +57,7 @@ fn an_export_reads_back_with_its_labels_and_is_not_decoded_twice() {
     let path = folder.path().join("out.zarr");
     export(&path, "heat", &schema, &given, false).unwrap();
     let source = Source::open(&path.join("heat"), None).unwrap();
-    let mut read = source.labels.clone();
+    let mut read = crate::unmarked(&source);
     let grid = ExportedGrid::take(&mut read.attrs);
     assert_eq!(ExportedGrid::restore(grid, source.schema.clone()), Ok(schema));
     assert_eq!(read, labels());

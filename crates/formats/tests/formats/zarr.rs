@@ -36,7 +36,7 @@ fn a_v2_fill_value_is_a_mask_only_where_xarray_could_have_written_it() {
 
     put(store.path(), ".zattrs", r#"{"_ARRAY_DIMENSIONS": ["x"], "a": NaN, "b": "a \" NaN"}"#);
     assert_eq!(read_all(store.path(), None), Ok(bytes(&[1.0, f32::NAN, f32::NAN, f32::NAN])));
-    let labels = open_sparse(store.path(), None).unwrap().labels;
+    let labels = crate::unmarked(&open_sparse(store.path(), None).unwrap());
     assert_eq!(labels.attrs, attrs(json!({"a": "NaN", "b": "a \" NaN"})));
 }
 
