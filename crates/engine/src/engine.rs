@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use halocline_catalog::{Catalog, Config, Version};
 use halocline_core::Result;
-use halocline_platform::Platform;
+use halocline_platform::{Buffer, Platform};
 use halocline_store::{Store, Totals};
 
 use crate::{
@@ -151,7 +151,7 @@ impl Engine {
     /// Frees the buffers that are kept for the next job, unless one is running.
     pub fn shrink(&self) {
         if self.worker.is_idle() {
-            self.local.store.shrink();
+            Buffer::free_unused();
         }
     }
 }

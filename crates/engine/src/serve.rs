@@ -8,30 +8,36 @@ use halocline_platform::{Channel, Handler, MESSAGE_BYTES};
 use crate::{
     Engine, Probe,
     crosscheck::{forward_ping, forward_question},
+    local::join_reply,
     sharing,
     source::serve,
     timeouts,
-    wire::{BATCH_BYTES, Call, Message, STRETCH_BYTES, encode_reply},
+    wire::{BATCH_BYTES, Call, Message, Ping, STRETCH_BYTES},
 };
 
 impl Handler for Engine {
     fn handle(&self, channel: Channel, request: Bytes) -> BoxFuture<'static, Bytes> {
+        self.handle_in_parts(channel, request).map(join_reply).boxed()
+    }
+
+    fn handle_in_parts(&self, channel: Channel, request: Bytes) -> BoxFuture<'static, Vec<Bytes>> {
         if channel == Channel::Catalog {
             // A node's calls to itself run within their caller, which may be contained.
-            return panics::vital(self.local.catalog.handle(channel, request)).boxed();
+            return panics::vital(self.local.catalog.handle_in_parts(channel, request)).boxed();
         }
         let engine = self.clone();
         async move {
             let answer = engine.local.catalog.unless_stalled(engine.answer(request));
             let answer = panics::contain(answer).await.flatten().flatten();
-            answer.unwrap_or_else(|error| encode_reply(&Err::<(), _>(error)))
+            // A refusal has the same form for every call.
+            answer.unwrap_or_else(|error| Ping::encode_reply(Err(error)))
         }
         .boxed()
     }
 }
 
 impl Engine {
-    async fn answer(&self, request: Bytes) -> Result<Bytes> {
+    async fn answer(&self, request: Bytes) -> Result<Vec<Bytes>> {
         let (addressee, message): (u64, Message) = postcard::from_bytes(&request)?;
         ensure!(
             addressee == self.local.catalog.call_sign(self.local.me().id),
@@ -128,21 +134,22 @@ impl Engine {
 }
 
 /// Ties a call's handler to its reply's type.
-fn reply<'a, C: Call, F>(call: C, handler: impl FnOnce(C) -> F) -> BoxFuture<'a, Result<Bytes>>
+fn reply<'a, C: Call, F>(call: C, handler: impl FnOnce(C) -> F) -> BoxFuture<'a, Result<Vec<Bytes>>>
 where
     F: Future<Output = Result<C::Reply>> + Send + 'a,
 {
-    handler(call).map(|reply| if_it_fits(encode_reply(&reply))).boxed()
+    handler(call).map(|reply| if_it_fits(C::encode_reply(reply))).boxed()
 }
 
 /// A scan's carry has a value for each line of cells through its brick, so it is large where the axis is cut finely.
-fn if_it_fits(reply: Bytes) -> Result<Bytes> {
+fn if_it_fits(reply: Vec<Bytes>) -> Result<Vec<Bytes>> {
+    let bytes: usize = reply.iter().map(Bytes::len).sum();
     ensure!(
-        reply.len() <= MESSAGE_BYTES,
+        bytes <= MESSAGE_BYTES,
         Invalid,
         "a brick needs {} MiB of another at once, past the limit of {} MiB; \
          select less of the other dimensions",
-        reply.len().div_ceil(1 << 20),
+        bytes.div_ceil(1 << 20),
         MESSAGE_BYTES >> 20
     );
     Ok(reply)

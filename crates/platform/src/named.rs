@@ -7,7 +7,7 @@ use std::{fmt, io, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 
-use crate::{Access, Disk, DiskMeter, File, Space, Stat, real::pieces::in_pieces};
+use crate::{Access, Buffer, Disk, DiskMeter, File, Space, Stat, real::pieces::in_pieces};
 
 /// The failure of one operation on one path.
 #[derive(Debug)]
@@ -114,7 +114,7 @@ impl File for NamedFile {
             parts.push(named("read", &self.path, self.file.read_range(piece))?);
             Ok(())
         })?;
-        Ok(if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() })
+        Ok(Buffer::join(&parts))
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

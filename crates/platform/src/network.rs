@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::{FutureExt, future::BoxFuture};
 use halocline_core::Result;
 use tokio::{
     runtime::Handle,
@@ -101,4 +101,9 @@ impl dyn Network {
 pub trait Handler: Send + Sync + 'static {
     /// Answers one request. The future may be dropped at any await.
     fn handle(&self, channel: Channel, request: Bytes) -> BoxFuture<'static, Bytes>;
+
+    /// The same reply in parts, which a network can send one after another without joining them.
+    fn handle_in_parts(&self, channel: Channel, request: Bytes) -> BoxFuture<'static, Vec<Bytes>> {
+        self.handle(channel, request).map(|reply| vec![reply]).boxed()
+    }
 }

@@ -7,10 +7,10 @@ use std::{io, sync::Arc};
 use futures::{FutureExt, future::BoxFuture};
 use halocline_core::{Counter, DType, Digest, Packing, Result, ShardId, TILE_CELLS, Tiling};
 use halocline_kernels::tile;
-use halocline_platform::{Access, Account, Activity, DIRECT_ALIGN, File};
+use halocline_platform::{Access, Account, Activity, Buffer, DIRECT_ALIGN, File};
 
 use crate::{
-    Buffer, Contents, Entry, Key, RimCutter, RimTerms, Store,
+    Contents, Entry, Key, RimCutter, RimTerms, Store,
     index::{Extent, Index},
     record::v1::{self, Footer},
 };
@@ -34,7 +34,7 @@ pub struct Packer {
     len: usize,
     rim: Option<(RimCutter, RimTerms)>,
     /// A tile that is decoded only for its rim.
-    decoded: Buffer,
+    decoded: crate::Buffer,
     /// The number of the tile that was added last.
     latest: Option<usize>,
 }
@@ -103,11 +103,12 @@ impl Packer {
     }
 
     /// Swaps in an empty buffer. Gives the old one's whole blocks, and their place in the file.
-    fn swap(&mut self, mut spare: Buffer) -> (Buffer, u64) {
+    fn swap(&mut self) -> (Buffer, u64) {
+        let mut spare = Buffer::take(buffer_bytes());
         let (whole, rest) = (self.len - self.len % DIRECT_ALIGN, self.len % DIRECT_ALIGN);
-        spare.reset(buffer_bytes())[..rest].copy_from_slice(&self.buffer[whole..self.len]);
+        spare[..rest].copy_from_slice(&self.buffer[whole..self.len]);
         let (mut full, offset) = (std::mem::replace(&mut self.buffer, spare), self.offset);
-        full.reset(whole);
+        full.resize(whole);
         (self.offset, self.len) = (offset + whole as u64, rest);
         (full, offset)
     }
@@ -117,12 +118,8 @@ impl Packer {
         let mut index = v1::encode_stored_hashes(&self.stored_hashes);
         index.extend(self.index.encode(self.offset + self.len as u64));
         let len = (self.len + index.len()).next_multiple_of(DIRECT_ALIGN);
-        if len > self.buffer.len() {
-            let tiles = std::mem::replace(&mut self.buffer, Buffer::new(len));
-            self.buffer[..self.len].copy_from_slice(&tiles[..self.len]);
-        }
-        let (padding, tail) =
-            self.buffer.reset(len)[self.len..].split_at_mut(len - self.len - index.len());
+        self.buffer.resize(len);
+        let (padding, tail) = self.buffer[self.len..].split_at_mut(len - self.len - index.len());
         padding.fill(0);
         tail.copy_from_slice(&index);
         (self.buffer, self.offset)
@@ -134,8 +131,8 @@ pub struct Draft {
     file: Arc<DraftFile>,
     account: Account,
     packer: Option<Packer>,
-    /// The write in flight, which gives its buffer back.
-    writing: Option<BoxFuture<'static, io::Result<Buffer>>>,
+    /// The write in flight.
+    writing: Option<BoxFuture<'static, io::Result<()>>>,
 }
 
 struct DraftFile {
@@ -197,7 +194,7 @@ impl Draft {
         account.add(Counter::FilesCreated, 1);
         let count = tiling.positions().cells() as usize;
         let most = count * tile::bound(tiling.largest_tile() as usize * dtype.size());
-        let buffer = store.buffers.take(most.min(buffer_bytes()));
+        let buffer = Buffer::take(most.min(buffer_bytes()));
         let packer = Packer::new(dtype, tiling, store.compress, buffer);
         Ok(Self { file, account: account.clone(), packer: Some(packer), writing: None })
     }
@@ -245,21 +242,21 @@ impl Draft {
         let (result, mut packer) = step.await;
         if !packer.has_room() {
             let _waiting = self.account.lap(Activity::Write);
-            let spare = self.written().await?.unwrap_or_else(|| store.buffers.take(buffer_bytes()));
-            let (full, offset) = packer.swap(spare);
+            self.written().await?;
+            let (full, offset) = packer.swap();
             self.writing = Some(self.write(full, offset));
         }
         self.packer = Some(packer);
         result
     }
 
-    /// Starts a write, which gives its buffer back.
-    fn write(&self, bytes: Buffer, offset: u64) -> BoxFuture<'static, io::Result<Buffer>> {
+    /// Starts a write.
+    fn write(&self, bytes: Buffer, offset: u64) -> BoxFuture<'static, io::Result<()>> {
         let is_aligned =
             offset.is_multiple_of(DIRECT_ALIGN as u64) && bytes.len().is_multiple_of(DIRECT_ALIGN);
         assert!(is_aligned, "a direct write must be whole blocks");
         let (draft, len) = (self.file.clone(), bytes.len() as u64);
-        let write = move || draft.file.write_at(&bytes, offset).map(|()| bytes);
+        let write = move || draft.file.write_at(&bytes, offset);
         self.file.store.at_disk(self.file.shard, self.account.share, len, write).boxed()
     }
 
@@ -276,8 +273,8 @@ impl Draft {
         self.file.store.at_disk(self.file.shard, self.account.share, len, write)
     }
 
-    async fn written(&mut self) -> io::Result<Option<Buffer>> {
-        futures::future::OptionFuture::from(self.writing.take()).await.transpose()
+    async fn written(&mut self) -> io::Result<()> {
+        futures::future::OptionFuture::from(self.writing.take()).await.unwrap_or(Ok(()))
     }
 
     /// Writes the rest, syncs it and names it. Gives its entry and its size.
@@ -289,9 +286,7 @@ impl Draft {
         held: impl Send,
     ) -> Result<(Entry, Size)> {
         let (store, _writing) = (self.file.store.clone(), self.account.lap(Activity::Write));
-        if let Some(spare) = self.written().await? {
-            store.buffers.give(spare);
-        }
+        self.written().await?;
         let mut packer = self.packer.take().expect("a draft is dropped after an error");
         packer.index.contents.total_hashes = total_hashes;
         let (entry, draft) = (Entry { key, hash: packer.index.contents.hash() }, self.file.clone());
@@ -300,7 +295,7 @@ impl Draft {
         let (rim, (tail, offset)) = (packer.rim.take(), packer.end());
         let size = offset + tail.len() as u64;
         let id = Footer::decode(tail.last_chunk().expect("it ends in its footer"))?.index_hash;
-        store.buffers.give(self.write(tail, offset).await?);
+        self.write(tail, offset).await?;
         if let Some((cutter, terms)) = rim {
             self.write_rim(cutter, terms, (id, size)).await;
         }

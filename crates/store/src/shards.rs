@@ -15,7 +15,6 @@ use tokio::sync::watch;
 
 use crate::{
     Brick, Entry,
-    buffer::Pool,
     condition::Conditions,
     is_shortage,
     known::Known,
@@ -34,7 +33,6 @@ pub struct Store(Arc<Shared>);
 pub struct Shared {
     pub(crate) platform: Platform,
     pub(crate) compress: bool,
-    pub(crate) buffers: Pool,
     pub(crate) conditions: Arc<Conditions>,
     pub(crate) bricks: Mutex<Known>,
     pub(crate) unsynced: Mutex<Unsynced>,
@@ -63,7 +61,6 @@ impl Store {
             load: watch::Sender::new(Load::new(platform.workers.cores(), platform.workers.disks())),
             platform,
             compress,
-            buffers: Pool::default(),
             conditions: Arc::default(),
             bricks: Mutex::default(),
             unsynced: Mutex::default(),
@@ -252,11 +249,6 @@ impl Store {
         self.forget_names(shard);
         self.bricks.lock().contested.remove(&shard);
         Ok(true)
-    }
-
-    /// Gives the memory of unused buffers back.
-    pub fn shrink(&self) {
-        self.buffers.clear();
     }
 
     /// Fails unless a shard's disk can take so many more bytes.

@@ -13,7 +13,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{
     caller::IDLE,
-    frame::{CALLS, Kind, Message, broken},
+    frame::{CALLS, Kind, Message, Outgoing, broken},
     link::Link,
 };
 
@@ -69,12 +69,13 @@ impl Answerer {
     }
 
     async fn reply(self: Arc<Self>, call: u64, channel: Channel, request: Bytes) {
-        let work = async { self.handler.handle(channel, request).await };
+        let work = async { self.handler.handle_in_parts(channel, request).await };
         // A handler that panics, or whose reply could not be sent, leaves its call cancelled.
         let reply = AssertUnwindSafe(work).catch_unwind().await;
-        let reply = reply.ok().filter(|reply| reply.len() <= MESSAGE_BYTES);
+        let reply = reply.ok().map(|parts| Outgoing::new(Kind::Reply, call, parts));
+        let reply = reply.filter(|reply| reply.bytes <= MESSAGE_BYTES);
         self.link.update(|state| match (state.calls.remove(&call), reply) {
-            (Some(_), Some(body)) => state.outbox.push(Message { kind: Kind::Reply, call, body }),
+            (Some(_), Some(reply)) => state.outbox.push(reply),
             (Some(_), None) => state.outbox.cancel(call),
             (None, _) => {}
         });

@@ -22,7 +22,7 @@ use tokio::{
 };
 
 use crate::{
-    frame::{CALLS, FRAME_BYTES, Kind, Message, broken},
+    frame::{CALLS, FRAME_BYTES, Kind, Message, Outgoing, broken},
     intake::Intake,
     link::Link,
     socket,
@@ -212,7 +212,7 @@ impl Connection {
         self.link.update(|state| {
             if state.closed.is_none() {
                 state.calls.insert(call, sender);
-                state.outbox.push(Message { kind: Kind::Request(channel), call, body });
+                state.outbox.push(Outgoing::new(Kind::Request(channel), call, vec![body]));
             }
         });
         let _abandon = Abandon { connection: self, call };

@@ -4,10 +4,13 @@
 //! A frame is a kind (1 byte), a call's number (8), the bytes of the message that are still to
 //! come (4), and then the first [`FRAME_BYTES`] of those. Numbers are little-endian.
 
-use std::{collections::HashMap, io};
+use std::{
+    collections::{HashMap, VecDeque},
+    io,
+};
 
 use bytes::{Buf, BufMut, Bytes};
-use halocline_platform::{Channel, MESSAGE_BYTES};
+use halocline_platform::{Buffer, Channel, MESSAGE_BYTES};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 pub(crate) const HEADER_BYTES: usize = 13;
@@ -45,14 +48,28 @@ pub(crate) struct Message {
     pub body: Bytes,
 }
 
-pub(crate) struct Frame {
-    pub header: [u8; HEADER_BYTES],
-    pub body: Bytes,
+/// What is left to send of a message. Its parts are sent from where they lie.
+pub(crate) struct Outgoing {
+    kind: Kind,
+    pub call: u64,
+    parts: VecDeque<Bytes>,
+    pub bytes: usize,
 }
 
-impl Message {
-    pub fn signal(kind: Kind, call: u64) -> Self {
-        Self { kind, call, body: Bytes::new() }
+pub(crate) struct Frame {
+    header: [u8; HEADER_BYTES],
+    body: Vec<Bytes>,
+}
+
+impl Frame {
+    pub fn slices(&self) -> impl Iterator<Item = &[u8]> {
+        [&self.header[..]].into_iter().chain(self.body.iter().map(|part| &part[..]))
+    }
+}
+
+impl Outgoing {
+    pub fn new(kind: Kind, call: u64, parts: Vec<Bytes>) -> Self {
+        Self { kind, call, bytes: parts.iter().map(Bytes::len).sum(), parts: parts.into() }
     }
 
     /// Takes the next frame off the front.
@@ -62,16 +79,24 @@ impl Message {
         let mut fields = &mut header[..];
         fields.put_u8(code as u8);
         fields.put_u64_le(self.call);
-        fields.put_u32_le(self.body.len() as u32);
-        Frame { header, body: self.body.split_to(self.body.len().min(FRAME_BYTES)) }
+        fields.put_u32_le(self.bytes as u32);
+        let (mut body, left) = (Vec::new(), self.bytes.saturating_sub(FRAME_BYTES));
+        while self.bytes > left {
+            let room = self.bytes - left;
+            let part = self.parts.pop_front_if(|part| part.len() <= room);
+            let part = part.unwrap_or_else(|| self.parts[0].split_to(room));
+            self.bytes -= part.len();
+            body.push(part);
+        }
+        Frame { header, body }
     }
 }
 
 /// Puts messages together again.
 #[derive(Default)]
 pub(crate) struct Assembler {
-    /// For each call, what has come and the size of the whole.
-    partial: HashMap<u64, (Vec<u8>, usize)>,
+    /// For each call, room for the whole message, and the number of bytes that have come.
+    partial: HashMap<u64, (Buffer, usize)>,
     /// The size of the last frame's body.
     pub latest_bytes: usize,
 }
@@ -104,23 +129,23 @@ impl Assembler {
         }
 
         let begun = self.partial.remove(&call);
-        let (mut body, size) = begun.unwrap_or_else(|| (Vec::with_capacity(left), left));
-        if body.len() + left != size {
+        if begun.is_none() && left <= FRAME_BYTES {
+            let mut body = vec![0; left];
+            stream.read_exact(&mut body).await?;
+            return Ok(Some(Message { kind, call, body: body.into() }));
+        }
+        let (mut body, mut filled) = begun.unwrap_or_else(|| (Buffer::take(left), 0));
+        if filled + left != body.len() {
             return Err(broken("a frame out of place"));
         }
-        let mut room = (&mut body).limit(left.min(FRAME_BYTES));
-        while room.has_remaining_mut() {
-            if stream.read_buf(&mut room).await? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            }
-        }
-        if body.len() == size {
-            return Ok(Some(Message { kind, call, body: body.into() }));
+        filled += stream.read_exact(&mut body[filled..][..self.latest_bytes]).await?;
+        if filled == body.len() {
+            return Ok(Some(Message { kind, call, body: body.freeze() }));
         }
         if self.partial.len() == CALLS {
             return Err(broken("too many messages at once"));
         }
-        self.partial.insert(call, (body, size));
+        self.partial.insert(call, (body, filled));
         Ok(None)
     }
 }
@@ -149,16 +174,18 @@ mod tests {
     fn conversation(rng: &mut Rng) -> (Vec<u8>, Vec<Message>) {
         let (mut outbox, mut wire, mut sent) = (Outbox::default(), Vec::new(), Vec::new());
         let mut send = |outbox: &mut Outbox| {
-            for frame in outbox.batch() {
-                wire.extend_from_slice(&[&frame.header[..], &frame.body].concat());
-            }
+            let frames = outbox.batch(1);
+            frames.iter().flat_map(Frame::slices).for_each(|slice| wire.extend_from_slice(slice));
         };
         for call in 0..8 {
             let size = (rng.usize(..4) * FRAME_BYTES + rng.usize(..3)).saturating_sub(1);
             let mut body = vec![0; size];
             rng.fill(&mut body);
-            sent.push(Message { kind: KINDS[rng.usize(2..6)], call, body: body.into() });
-            outbox.push(sent[sent.len() - 1].clone());
+            let (kind, mut body) = (KINDS[rng.usize(2..6)], Bytes::from(body));
+            sent.push(Message { kind, call, body: body.clone() });
+            let mut parts = Vec::from_iter((0..3).map(|_| body.split_to(rng.usize(..=body.len()))));
+            parts.extend([Bytes::new(), body, Bytes::new()]);
+            outbox.push(Outgoing::new(kind, call, parts));
             if rng.bool() {
                 send(&mut outbox);
             }
@@ -205,7 +232,7 @@ mod tests {
             wire.truncate(wire.len() - rng.usize(..20));
             let (messages, assembler) = parse(&wire).await;
             assert!(messages.iter().map(|it| it.body.len()).sum::<usize>() <= wire.len());
-            assert!(assembler.partial.values().all(|(body, _)| body.capacity() <= MESSAGE_BYTES));
+            assert!(assembler.partial.values().all(|(body, _)| body.len() <= MESSAGE_BYTES));
         }
     }
 }

@@ -16,6 +16,7 @@ mod intake;
 mod link;
 mod listener;
 mod outbox;
+mod read_ahead;
 mod release;
 mod secrets;
 mod socket;

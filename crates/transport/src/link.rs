@@ -31,6 +31,11 @@ const SILENT_TICKS: u32 = 15;
 /// A link that works is heard from more often than this.
 const STALLED_TICKS: u32 = 3;
 
+/// Writes grow to this many turns of the outbox while each takes less than [`QUICK_WRITE`]. That saves
+/// system calls on a fast link, and keeps small messages from waiting on a slow one.
+const MOST_TURNS: usize = 4;
+const QUICK_WRITE: Duration = Duration::from_millis(1);
+
 /// `Call` is what this end keeps for each call in progress.
 pub(crate) struct Link<Call> {
     state: Mutex<State<Call>>,
@@ -78,8 +83,9 @@ impl<Call> Link<Call> {
         if !mem::replace(&mut state.used, true) {
             self.wake_watch.notify_one();
         }
-        drop(state);
-        self.wake_writer.notify_one();
+        if state.outbox.has_frames() {
+            self.wake_writer.notify_one();
+        }
         result
     }
 
@@ -144,23 +150,23 @@ impl<Call> Link<Call> {
             match message {
                 Some(message) => receive(message)?,
                 // A long message is arriving. Keep ticking, so that its sender gets pings meanwhile.
-                None if assembler.is_busy() => {
-                    self.update(|_| {});
-                    yield_now().await;
-                }
+                None if assembler.is_busy() => self.update(|_| {}),
                 None => {}
             }
         }
     }
 
     async fn write(&self, mut stream: impl AsyncWrite + Unpin) -> io::Result<()> {
+        let mut turns = 1;
         loop {
-            let batch = self.state.lock().outbox.batch();
+            let batch = self.state.lock().outbox.batch(turns);
             if batch.is_empty() {
                 self.wake_writer.notified().await;
             } else {
                 self.state.lock().spoke = true;
+                let start = Instant::now();
                 write_frames(&mut stream, &batch).await?;
+                turns = if start.elapsed() < QUICK_WRITE { MOST_TURNS.min(turns + 1) } else { 1 };
                 // Tokio would let a fast connection hold the thread for megabytes.
                 yield_now().await;
             }
@@ -193,8 +199,7 @@ impl<Call> Link<Call> {
 }
 
 async fn write_frames(stream: &mut (impl AsyncWrite + Unpin), frames: &[Frame]) -> io::Result<()> {
-    let parts = frames.iter().flat_map(|frame| [&frame.header[..], &frame.body]);
-    let mut slices: Vec<_> = parts.map(IoSlice::new).collect();
+    let mut slices: Vec<_> = frames.iter().flat_map(Frame::slices).map(IoSlice::new).collect();
     let mut left = &mut slices[..];
     while !left.is_empty() {
         match stream.write_vectored(left).await? {

@@ -25,6 +25,7 @@ use tokio_util::{
 use crate::{
     answer::answer,
     caller::HANDSHAKE,
+    read_ahead::ReadAhead,
     socket,
     tls::{Tls, Visitor},
 };
@@ -42,7 +43,7 @@ const TLS_HANDSHAKE: u8 = 0x16;
 const USE_HTTPS: &str = "This node takes plain HTTP only from its own machine. Use https://.\n";
 
 /// A client's connection: plain from loopback, or TLS from anywhere.
-pub type ClientStream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+pub type ClientStream = Either<TcpStream, Box<TlsStream<ReadAhead>>>;
 
 /// The connections that are not from peers. Dropping it closes the port, to peers too.
 #[must_use]
@@ -134,7 +135,7 @@ impl Door {
             match self.tls.accept(socket).await? {
                 (Visitor::Client, stream) => Either::Right(Box::new(stream)),
                 (Visitor::Peer, stream) => {
-                    socket::tune(stream.get_ref().0, start.elapsed());
+                    socket::tune(&stream.get_ref().0.socket, start.elapsed());
                     return self.admit_peer(stream).await;
                 }
             }
@@ -146,12 +147,12 @@ impl Door {
         self.clients.send((client, from)).await.map_err(|_| io::ErrorKind::BrokenPipe.into())
     }
 
-    async fn admit_peer(&self, mut stream: TlsStream<TcpStream>) -> io::Result<()> {
+    async fn admit_peer(&self, mut stream: TlsStream<ReadAhead>) -> io::Result<()> {
         let (mut runtime, is_urgent) = (Handle::current(), stream.read_u8().await? == 1);
         if is_urgent {
             runtime = self.catalog_runtime.clone();
-            socket::expedite(stream.get_ref().0);
-            socket::move_to(&runtime, stream.get_mut().0)?;
+            socket::expedite(&stream.get_ref().0.socket);
+            socket::move_to(&runtime, &mut stream.get_mut().0.socket)?;
         }
         let (handler, serving) = (self.handler.clone(), self.serving.clone());
         runtime.spawn(answer(stream, handler, self.catalog_runtime.clone(), serving));

@@ -24,6 +24,7 @@ use tokio_rustls::{LazyConfigAcceptor, TlsConnector, client, server};
 
 use crate::{
     Certificate, Secrets,
+    read_ahead::ReadAhead,
     release::{FAMILY, Release},
 };
 
@@ -95,9 +96,12 @@ impl Tls {
         })
     }
 
-    pub async fn connect(&self, socket: TcpStream) -> io::Result<client::TlsStream<TcpStream>> {
+    pub async fn connect(&self, socket: TcpStream) -> io::Result<client::TlsStream<ReadAhead>> {
         let connector = TlsConnector::from(self.caller.clone());
-        let mut stream = connector.connect(peer_name(), socket).await.map_err(explain)?;
+        let connecting = connector.connect(peer_name(), ReadAhead::new(socket, true));
+        let mut stream = connecting.await.map_err(explain)?;
+        // A link bounds its own writes, and each should be one system call.
+        stream.get_mut().1.set_buffer_limit(None);
         self.release.check(stream.get_ref().1.alpn_protocol().map(Vec::from), &mut stream).await?;
         Ok(stream)
     }
@@ -105,7 +109,8 @@ impl Tls {
     pub async fn accept(
         &self,
         socket: TcpStream,
-    ) -> io::Result<(Visitor, server::TlsStream<TcpStream>)> {
+    ) -> io::Result<(Visitor, server::TlsStream<ReadAhead>)> {
+        let socket = ReadAhead::new(socket, false);
         let start = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
         let hello = start.client_hello();
         let offers =
@@ -119,6 +124,8 @@ impl Tls {
         };
         let mut stream = start.into_stream(config.clone()).await?;
         if matches!(visitor, Visitor::Peer) {
+            stream.get_mut().0.is_on = true;
+            stream.get_mut().1.set_buffer_limit(None);
             let agreed = stream.get_ref().1.alpn_protocol().map(Vec::from);
             self.release.check(agreed, &mut stream).await?;
         }

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::FutureExt;
-use halocline_platform::{Account, Activity, Priority, Share};
+use halocline_platform::{Account, Activity, Buffer, Priority, Share};
 use parking_lot::Mutex;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, oneshot},
@@ -35,12 +35,19 @@ impl Reservation {
         Bytes::from_owner(Held { bytes: bytes.into(), _guard: self })
     }
 
-    /// As [`attach`](Self::attach), but for no longer than `limit`, in case they are never sent.
-    pub(crate) fn attach_for(self, bytes: Bytes, limit: Duration) -> Bytes {
+    /// The same for the parts of a reply, but for no longer than `limit`, in case they are never sent.
+    pub(crate) fn attach_for(self, mut parts: Vec<Bytes>, limit: Duration) -> Vec<Bytes> {
         let (guard, sent) = oneshot::channel::<()>();
         tokio::spawn(timeout(limit, sent).map(|_| drop(self)));
-        Bytes::from_owner(Held { bytes, _guard: guard })
+        parts.push(Bytes::from_owner(Held { bytes: Bytes::new(), _guard: guard }));
+        parts
     }
+}
+
+/// A reply's parts as one, which keeps any room that was [attached](Reservation::attach_for) to them.
+pub fn join_reply(mut parts: Vec<Bytes>) -> Bytes {
+    let room = parts.pop_if(|last| last.is_empty());
+    Bytes::from_owner(Held { bytes: Buffer::join(&parts), _guard: room })
 }
 
 /// Bytes, and something that is dropped with them.
@@ -310,7 +317,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn bytes_that_are_never_sent_give_their_room_back_in_time() {
         let (budget, second) = (Budget::new(UNIT_BYTES), Duration::from_secs(1));
-        let _unsent = budget.reserve(1).await.attach_for("tiles".into(), 2 * second);
+        let _unsent = budget.reserve(1).await.attach_for(vec!["tiles".into()], 2 * second);
         assert!(timeout(second, budget.reserve(1)).await.is_err());
         assert!(timeout(2 * second, budget.reserve(1)).await.is_ok());
     }

@@ -16,7 +16,7 @@ mod tiles;
 use std::{ops::Deref, sync::Arc};
 
 pub use bricks::{Form, PRODUCER_BYTES, PollReady, Producer, STEP_TILES, TileByTile};
-pub use budget::{Budget, DEPTHS, Memory, Reservation, SharedBudget};
+pub use budget::{Budget, DEPTHS, Memory, Reservation, SharedBudget, join_reply};
 use halocline_catalog::Catalog;
 use halocline_core::{Digest, ErrorKind, Peer, Placement, ReplicaSet, Result, error};
 use halocline_platform::{Account, Platform, Share, Workers};

@@ -20,8 +20,7 @@ use halocline_store::{Contents, Entry, Manifest};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 pub use self::{
-    cells::*, exchange::*, job::*, policy::*, presence::Presence, probe::*, reply::encode_reply,
-    stripes::*,
+    cells::*, exchange::*, job::*, policy::*, presence::Presence, probe::*, stripes::*,
 };
 
 pub trait Call: Clone + Into<Message> + Send + Sync + 'static {
@@ -30,13 +29,20 @@ pub trait Call: Clone + Into<Message> + Send + Sync + 'static {
     /// The counter that its replies' bytes are added to, besides [`Counter::BytesSent`].
     const TRAFFIC: Option<Counter>;
 
-    fn decode_reply(reply: &Bytes) -> reply::Decoded<Self::Reply> {
-        reply::copied(reply)
+    /// The parts of a reply that are sent and received without being copied.
+    const CELLS: reply::Cells<Self::Reply> = reply::no_cells;
+
+    fn encode_reply(reply: halocline_core::Result<Self::Reply>) -> Vec<Bytes> {
+        reply::encode_reply(reply, Self::CELLS)
+    }
+
+    fn decode_reply(message: &Bytes) -> reply::Decoded<Self::Reply> {
+        reply::decode_reply(message, Self::CELLS)
     }
 }
 
 macro_rules! calls {
-    ($($(#[$doc:meta])* $channel:ident $name:ident { $($(#[$field_doc:meta])* $field:ident: $type:ty),* $(,)? } -> $reply:ty $(as $decode:ident)? $(, $traffic:ident)?;)*) => {
+    ($($(#[$doc:meta])* $channel:ident $name:ident { $($(#[$field_doc:meta])* $field:ident: $type:ty),* $(,)? } -> $reply:ty $(as $cells:ident)? $(, $traffic:ident)?;)*) => {
         #[derive(Serialize, Deserialize)]
         pub enum Message { $($name($name)),* }
 
@@ -61,9 +67,7 @@ macro_rules! calls {
                 const CHANNEL: Channel = Channel::$channel;
                 const TRAFFIC: Option<Counter> = [$(Some(Counter::$traffic),)? None][0];
 
-                $(fn decode_reply(reply: &Bytes) -> reply::Decoded<$reply> {
-                    reply::$decode(reply)
-                })?
+                $(const CELLS: reply::Cells<$reply> = |it| reply::$cells(it);)?
             }
         )*
     };
@@ -128,7 +132,7 @@ calls! {
 
     /// Asks for cells at the edge of a brick of a stencil's input: the fingerprints of all of
     /// them, and the cells themselves at some `times`. If the `operator` is a read, the cells are its own.
-    Bulk GetHalo { run: RunId, operator: usize, brick: BrickId, region: Region, times: HaloTimes, taker: NodeId } -> (HaloReply, Counters), HaloBytesSent;
+    Bulk GetHalo { run: RunId, operator: usize, brick: BrickId, region: Region, times: HaloTimes, taker: NodeId } -> (HaloReply, Counters) as halo, HaloBytesSent;
 
     /// Has a witness compute what the caller is about to give out.
     Bulk GetOpinion {
@@ -157,7 +161,7 @@ calls! {
         tiles: Vec<u64>,
         /// Whether the sender must decode and check them first.
         must_check: bool,
-    } -> Vec<StoredTile>, CopyBytesSent;
+    } -> Vec<StoredTile> as stored_tiles, CopyBytesSent;
 
     /// Offers to read a stretch for all its voters. The reply is the first node that offered,
     /// unless the claimant has `failed` to get it from that one.
@@ -217,7 +221,7 @@ calls! {
     Control RunTest { test: Test } -> Timing;
 
     /// Asks for bytes that mean nothing, to time the network.
-    Bulk GetFiller { bytes: usize } -> Bytes;
+    Bulk GetFiller { bytes: usize } -> Bytes as whole;
 
     /// Has a node time its disk over so many bytes, and meanwhile its link from another node.
     Control GetRates { from: Peer, bytes: u64 } -> Rates;

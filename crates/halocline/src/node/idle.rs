@@ -39,7 +39,9 @@ pub(super) async fn watch(engine: Engine, memory_bytes: u64) {
 /// Has freed memory given back at once while the node is short of it, or has work that is larger than
 /// its budget. Huge pages are then refused too, since one byte in use holds a whole one.
 async fn keep_nothing_when_short(engine: &Engine, is_short: impl Fn() -> bool) {
-    let usual = mimalloc::option_get(mi_option_purge_delay);
+    // With the allocator's own delay of a second, each job faulted in the pages of the last.
+    let usual = PERIOD.as_millis() as _;
+    mimalloc::option_set(mi_option_purge_delay, usual);
     let shortage = || async {
         while timeout(LOOK_EVERY, engine.oversized_work()).await.is_err() && !is_short() {}
     };

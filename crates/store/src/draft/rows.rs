@@ -4,14 +4,15 @@ use std::iter::repeat_n;
 
 use halocline_core::{DType, Digest, Tiling};
 use halocline_kernels::tile;
+use halocline_platform::Buffer;
 
 use super::Packer;
-use crate::{Buffer, Contents, index::Extent, parity::StoredForm};
+use crate::{Contents, index::Extent, parity::StoredForm};
 
 impl Packer {
     /// A packer that belongs to no draft. It has room for one tile, until that is [taken](Self::take_latest).
     pub fn detached(dtype: DType, tiling: Tiling, compress: bool) -> Self {
-        let buffer = Buffer::new(tile::bound(tiling.largest_tile() as usize * dtype.size()));
+        let buffer = Buffer::take(tile::bound(tiling.largest_tile() as usize * dtype.size()));
         Self::new(dtype, tiling, compress, buffer)
     }
 
@@ -61,8 +62,7 @@ impl Packer {
         // A small brick's buffer has room for just the tiles that it was to have.
         let needed = super::buffer_bytes().min(self.len + room);
         if self.buffer.len() < needed {
-            let tiles = std::mem::replace(&mut self.buffer, Buffer::new(needed));
-            self.buffer[..self.len].copy_from_slice(&tiles[..self.len]);
+            self.buffer.resize(needed);
         }
         self.index.extents.splice(..0, repeat_n(Extent::default(), more));
         self.index.contents.tiles.splice(..0, repeat_n(Digest::default(), more));
