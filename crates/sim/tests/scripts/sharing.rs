@@ -163,10 +163,17 @@ fn with_bad_readers(spoil: Flaw) -> (Cluster, Arc<AtomicUsize>) {
         if !is_armed.swap(false, Relaxed) {
             return reply;
         }
-        let (ok, mut tiles): (u8, _) = postcard::from_bytes(&reply).unwrap();
+        // The tiles are empty in the reply itself. Their lengths follow it, and then their bytes.
+        type Head = (u8, Option<Vec<Vec<u8>>>, Vec<usize>);
+        let ((ok, _, lengths), mut cells) = postcard::take_from_bytes::<Head>(&reply).unwrap();
+        let tiles = lengths.into_iter().map(|len| cells.split_off(..len).unwrap().to_vec());
+        let mut tiles = Some(Vec::from_iter(tiles));
         spoil(&mut tiles);
         counter.fetch_add(1, Relaxed);
-        postcard::to_stdvec(&(ok, tiles)).unwrap().into()
+        let empty = tiles.as_ref().map(|tiles| vec![Vec::new(); tiles.len()]);
+        let tiles = tiles.unwrap_or_default();
+        let head: Head = (ok, empty, tiles.iter().map(Vec::len).collect());
+        [postcard::to_stdvec(&head).unwrap(), tiles.concat()].concat().into()
     };
     let setup = slow_disks(Sharing::Always);
     let cluster = Cluster::with_handler(setup, move |engine| Arc::new(Tap(engine, tap.clone())));
