@@ -4,7 +4,9 @@ use std::{collections::BTreeSet, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blocks, DType, Gather, Layout, Lines, Map, Reduce, Region, Scan, Stencil, Table};
+use crate::{
+    Blocks, DType, Gather, Layout, LineKind, Lines, Map, Reduce, Region, Run, Scan, Stencil, Table,
+};
 
 /// Operations on one grid. An operator's cells are in that grid's coordinates, unless they go into
 /// [`Blocks`]. So each brick of an operator is computed on the nodes that store that brick of the grid.
@@ -54,6 +56,8 @@ pub enum Action {
     Lines(Lines),
     /// Totals of blocks of an input that is finer than the grid.
     Blocks(Blocks),
+    /// A user's program, for the same cell of each input.
+    Run(Run),
 }
 
 /// An array on the replicas' disks.
@@ -139,7 +143,9 @@ impl Operator {
     pub fn reads(&self) -> Region {
         let along = |axis, cells: Range<u64>| self.wanted.with(axis, cells);
         match &self.action {
-            Action::Read(_) | Action::Gather(_) | Action::Map(_) => self.wanted.clone(),
+            Action::Read(_) | Action::Gather(_) | Action::Map(_) | Action::Run(_) => {
+                self.wanted.clone()
+            }
             &Action::Scan(Scan { axis, reverse, .. }) => {
                 let (whole, wanted) = (&self.domain.0[axis], &self.wanted.0[axis]);
                 along(axis, if reverse { wanted.start..whole.end } else { whole.start..wanted.end })
@@ -148,6 +154,22 @@ impl Operator {
             Action::Lines(lines) => lines.reads(&self.domain, &self.wanted),
             Action::Blocks(blocks) => blocks.reads(&self.domain, &self.wanted),
             Action::Reduce(reduce) => along(reduce.axis, self.domain.0[reduce.axis].clone()),
+        }
+    }
+
+    /// The same, for one of its inputs. A program's inputs may have shorter lines than each other.
+    pub fn reads_of(&self, input: &Self) -> Region {
+        match &self.action {
+            Action::Lines(lines) => lines.reads(&input.domain, &self.wanted),
+            _ => self.reads(),
+        }
+    }
+
+    /// The user's program that it runs, if any.
+    pub fn run(&self) -> Option<&Run> {
+        match &self.action {
+            Action::Run(run) | Action::Lines(Lines { kind: LineKind::Run(run), .. }) => Some(run),
+            _ => None,
         }
     }
 

@@ -325,6 +325,17 @@ impl Tiling {
         &self.grid
     }
 
+    /// The same, but with one tile along this axis and each later one.
+    #[must_use]
+    pub fn whole_from(&self, axis: usize) -> Self {
+        let whole =
+            self.region.0[axis..].iter().map(|cells| (cells.start, cells.end - cells.start));
+        Self {
+            region: self.region.clone(),
+            grid: self.grid[..axis].iter().copied().chain(whole).collect(),
+        }
+    }
+
     /// The positions of all its tiles. Their C order numbers them.
     pub fn positions(&self) -> Region {
         self.touching(&self.region)

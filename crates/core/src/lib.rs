@@ -35,6 +35,7 @@ mod reduce;
 mod region;
 mod replicas;
 mod rim;
+mod run;
 mod scan;
 mod schema;
 mod stencil;
@@ -66,12 +67,13 @@ pub use reduce::{Fold, Gives, Joint, Reduce, ReduceKind, Statistic};
 pub use region::{Region, copy_cells};
 pub use replicas::{Choice, ReplicaSet};
 pub use rim::{Rim, RimSide};
+pub use run::{Ruler, Run};
 pub use scan::{Scan, ScanKind};
 pub use schema::{Schema, check_name, is_unnamed, unnamed};
 pub use stencil::{Compensation, Edge, Layer, LayerAction, Reach, Stencil, StencilKind, Variance};
 pub use step::{
     Apply, BinKey, Bins, Coarsen, Interp, InterpMethod, Pad, PadMode, Polyfit, Quantile, Regrid,
-    RollingExp, Take, Transform, Weighted,
+    RollingExp, RunProgram, Take, Transform, Weighted,
 };
 pub use step::{
     Binary, Cells, IndexRange, Integral, Label, LabelRange, Literal, Lookup, Method, Missing,

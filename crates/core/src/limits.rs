@@ -49,6 +49,8 @@ pub const TAKEN_BYTES: u64 = 1 << 30;
 pub const LINE_CELLS: u64 = 1 << 24;
 /// Results of one such line.
 pub const LINE_RESULTS: u64 = 1 << 16;
+/// Results of one line of a user's function.
+pub const FUNCTION_RESULTS: u64 = 1 << 22;
 /// The degree of a fitted polynomial.
 pub const DEGREE: usize = 6;
 /// Bytes of a result that has no name.

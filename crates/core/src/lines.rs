@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Fold, Region};
+use crate::{Fold, Region, Run};
 
 /// A function of each *line*: the cells of the grid's last axes, in C order. One tile spans those
 /// axes, so a line needs nothing of other bricks. It takes floats, works in float64, and rounds each
@@ -41,6 +41,9 @@ pub enum LineKind {
     /// Another function, of a part of each line. That part is a span of the line's `width` equal
     /// rows. There is one for each cell of the axis before the lines', of which a tile has one.
     InRuns { spans: Arc<[Range<u64>]>, width: u64, kind: Box<LineKind> },
+    /// A user's program. Its inputs have their own types, and their own lengths on the lines' axes.
+    /// Their tiles span those, but the results' need not.
+    Run(Run),
 }
 
 /// Which cells of a line are taken together.

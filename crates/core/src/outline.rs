@@ -2,11 +2,16 @@
 //!
 //! The names are those under which the catalog stores a job, so they never change.
 
-use crate::{Action, Digest, Function, LayerAction, Map, Operator, Reduce, Stencil, StencilKind};
+use crate::{
+    Action, Digest, Function, LayerAction, Map, Operator, Reduce, Run, Stencil, StencilKind,
+};
 
 impl Operator {
     /// A hash of what it does, without the tables and groups that grow with an array.
     pub fn outline(&self) -> Digest {
+        if let Some(Run { key, sizes, output, .. }) = self.run() {
+            return Digest::by_names(&("Run", key, sizes, output));
+        }
         let action = match &self.action {
             Action::Read(_) => Digest::by_names(&"Read"),
             Action::Gather(gather) => Digest::by_names(&("Gather", Vec::from_iter(gather.axes()))),
@@ -45,7 +50,8 @@ impl Action {
             | Self::Scan(_)
             | Self::Reduce(_)
             | Self::Lines(_)
-            | Self::Blocks(_) => 1,
+            | Self::Blocks(_)
+            | Self::Run(_) => 1,
         }
     }
 }

@@ -6,6 +6,7 @@
 mod catalog;
 pub mod mutate;
 mod plans;
+mod programs;
 mod storage;
 mod wire;
 
@@ -24,7 +25,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 10] = {
+pub const TARGETS: [Target; 11] = {
     const fn of(
         name: &'static str,
         run: fn(&[u8]) -> bool,
@@ -43,6 +44,7 @@ pub const TARGETS: [Target; 10] = {
         of("catalog", catalog::files, catalog::file_seeds),
         Target { is_json: true, ..of("plans", plans::plan, plans::plan_seeds) },
         Target { is_json: true, ..of("selections", plans::plan, plans::selection_seeds) },
+        Target { is_json: true, ..of("programs", programs::program, programs::program_seeds) },
     ]
 };
 

@@ -44,4 +44,4 @@ macro_rules! targets {
     )*};
 }
 
-targets!(frames 5000, messages 20_000, pieces 20_000, tiles 20_000, bricks 2000, pages 2000, records 10_000, catalog 200, plans 4000, selections 4000);
+targets!(frames 5000, messages 20_000, pieces 20_000, tiles 20_000, bricks 2000, pages 2000, records 10_000, catalog 200, plans 4000, selections 4000, programs 1500);

@@ -32,7 +32,7 @@ pub use buffer::Aligned;
 pub use float::canonicalise;
 pub use gather::gather;
 pub use generate::Generator;
-pub use lines::LineKernel;
+pub use lines::{LineKernel, line_pairs};
 pub use map::{Named, Types, map};
 pub use reduce::{Reducer, Tally};
 pub use scan::{Lane, Overflow, Scanner};

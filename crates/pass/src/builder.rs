@@ -7,8 +7,9 @@ use halocline_core::{Action, Formula, Layout, Region, Tiling};
 use halocline_kernels::{BlockKernel, LineKernel};
 
 use crate::{
-    Halo, Pass, ScanStart, Table, TileSource,
+    Halo, OnPause, Pass, ScanStart, Table, TileSource,
     maker::TileMaker,
+    run::Runner,
     scan::{Lanes, scanner},
     schedule::{Extent, Work},
     stencil::Windows,
@@ -63,6 +64,8 @@ pub enum Input {
     Table(Table),
     /// A function of cells, lines or blocks takes nothing.
     Nothing,
+    /// A user's program takes something to tell of its work.
+    Run(OnPause),
     /// A scan takes what came before the brick.
     Scan(ScanStart),
     /// A stencil takes the cells of other bricks that its windows reach.
@@ -120,6 +123,11 @@ impl Builder {
 
     /// How an operator's part of the brick is cut.
     fn tiling(&self, operator: usize, cells: &Region) -> Tiling {
+        if let Action::Lines(lines) = &self.formula.root().action
+            && operator + 1 < self.formula.operators.len()
+        {
+            return self.layout.tiling(cells).whole_from(lines.first_axis(cells));
+        }
         let Some((above, blocks)) = self.formula.blocks_above(operator) else {
             return self.layout.tiling(cells);
         };
@@ -158,6 +166,18 @@ impl Builder {
                 TileMaker::Gather(table.recut_into(&extent.tiling, time))
             }
             (Action::Gather(_), Input::Table(table)) => TileMaker::Gather(table),
+            (action, Input::Run(on_pause)) => {
+                let tile = extent.tiling.largest_tile();
+                let all = match action {
+                    Action::Lines(lines) => {
+                        extent.tiling.whole_from(lines.first_axis(cells)).largest_tile()
+                    }
+                    _ => tile,
+                };
+                let results_bytes = if all > tile { all * this.dtype.size() as u64 } else { 0 };
+                let run = this.run().expect("only a program is given this");
+                TileMaker::Run(Runner::new(run, on_pause, results_bytes).into())
+            }
             (Action::Lines(lines), Input::Nothing) => {
                 let len = this.domain.cells_over(lines.first_axis(cells)..cells.rank());
                 let types = this.inputs.iter().map(|&input| self.formula.operators[input].dtype);
@@ -230,11 +250,19 @@ impl Builder {
 
 /// The axes along which one cell of an operator can stand for all. That is so if it only guides a
 /// function of lines, as a map of regions or a matrix does, and no such guide varies along them.
+/// Each input of a program is a guide by itself.
 fn shared_axes(formula: &Formula, operator: usize) -> Vec<usize> {
     let root = formula.root();
     let Action::Lines(lines) = &root.action else { return Vec::new() };
-    let guides = formula.in_pass(&root.inputs[1..]);
-    if !guides.contains(&operator) || !guides.is_disjoint(&formula.in_pass(&root.inputs[..1])) {
+    let (guiding, others): (Vec<_>, Vec<_>) = match root.run() {
+        Some(_) => {
+            let own = root.inputs.iter().find(|&&it| formula.in_pass(&[it]).contains(&operator));
+            root.inputs.iter().partition(|&input| Some(input) == own)
+        }
+        None => (root.inputs[1..].into(), root.inputs[..1].into()),
+    };
+    let guides = formula.in_pass(&guiding);
+    if !guides.contains(&operator) || !guides.is_disjoint(&formula.in_pass(&others)) {
         return Vec::new();
     }
     let is_shared = |&axis: &usize| {

@@ -10,6 +10,7 @@
 //! 3. [`Pass::advance`] does about one tile's work. It reads stored tiles through a [`TileSource`],
 //!    and gives finished ones to a closure. The caller can stop between any two calls. A pass
 //!    does nothing while a stored tile is not at hand, and [`Pass::poll_ready`] waits for that.
+//!    It also does nothing from when a user's program pauses until that is next called.
 //! 4. [`Pass::take_finished_scans`] gives each scan's total and checkpoints as soon as they exist.
 //!
 //! `cargo run --release -p halocline-pass --example speed` times passes over tiles in memory.
@@ -17,6 +18,7 @@
 mod builder;
 mod maker;
 mod pass;
+mod run;
 mod scan;
 mod schedule;
 mod stencil;
@@ -25,6 +27,7 @@ mod tile;
 
 pub use builder::{Builder, Demand, Goal, Input};
 pub use pass::{Memory, Pass};
+pub use run::OnPause;
 pub use scan::{Checkpoint, FinishedScan, ScanStart, scanner};
 pub use stencil::Halo;
 pub use table::{Table, TablePart, cut};

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use halocline_core::{DType, Function, Map, Operator, Region, Result, copy_cells, error};
 use halocline_kernels::{BlockKernel, LineKernel};
 
-use crate::{FinishedScan, Table, Tile, TileSource, scan::Lanes, stencil::Windows};
+use crate::{FinishedScan, Table, Tile, TileSource, run::Runner, scan::Lanes, stencil::Windows};
 
 /// The state of one operator during a pass.
 pub enum TileMaker {
@@ -18,6 +18,7 @@ pub enum TileMaker {
     /// With the type of each input.
     Lines(Box<LineKernel>, Vec<DType>),
     Blocks(Box<BlockKernel>),
+    Run(Box<Runner>),
     /// A reduction's results, in boxes.
     Results(Vec<(Region, Bytes)>),
 }
@@ -43,6 +44,7 @@ impl TileMaker {
             }
             Self::Gather(table) => ready!(table.fill(&output.region, &mut output.cells))?,
             Self::Map(map) => apply(map, operator, inputs, output)?,
+            Self::Run(runner) => ready!(runner.make(operator, inputs, output))?,
             Self::Stencil(windows) => windows.make(operator, inputs, output)?,
             Self::Lines(kernel, types) => {
                 let inputs =

@@ -31,8 +31,10 @@ pub struct Pass {
     /// The tiles that later steps will read, by the step that made them.
     tiles: BTreeMap<usize, Tile>,
     spare: Vec<Tile>,
-    /// The tile of a step that has stopped, because a stored tile was not at hand.
+    /// The tile of a step that has stopped, because a stored tile was not at hand or a program paused.
     unfinished: Option<Tile>,
+    /// Whether a program has used up the caller's turn on a core.
+    is_paused: bool,
     finished: Vec<FinishedScan>,
 }
 
@@ -73,6 +75,7 @@ impl Pass {
             tiles: BTreeMap::new(),
             spare: Vec::new(),
             unfinished: None,
+            is_paused: false,
             finished: Vec::new(),
         }
     }
@@ -85,6 +88,7 @@ impl Pass {
                 TileMaker::Read(source) => memory.arriving += source.memory_bytes(),
                 TileMaker::Gather(table) => memory.tables += table.memory_bytes(),
                 TileMaker::Lines(kernel, types) => memory.tiles += kernel.memory_bytes(types.len()),
+                TileMaker::Run(runner) => memory.tiles += runner.memory_bytes(),
                 TileMaker::Blocks(kernel) => {
                     memory.tiles +=
                         kernel.memory_bytes(self.extents[operator].tiling.largest_tile())
@@ -95,13 +99,14 @@ impl Pass {
         memory
     }
 
-    /// Whether [`advance`](Self::advance) last stopped at a stored tile that was not at hand.
+    /// Whether [`advance`](Self::advance) last stopped at a stored tile that was not at hand, or at a pause.
     pub fn has_stopped(&self) -> bool {
         self.unfinished.is_some()
     }
 
     /// Waits for any stored tile that [`advance`](Self::advance) has found not to be at hand.
     pub fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<()>> {
+        self.is_paused = false;
         for maker in self.makers.values_mut() {
             match maker {
                 TileMaker::Read(source) => ready!(source.poll_ready(context))?,
@@ -120,6 +125,9 @@ impl Pass {
     /// Does about one tile's work, and says whether any is left. It calls `deliver` at most once,
     /// with a tile and its position. Unless the goal is several inputs, it never reads that tile again.
     pub fn advance(&mut self, mut deliver: impl FnMut(&[u64], &mut Tile)) -> Result<bool> {
+        if self.is_paused {
+            return Ok(true);
+        }
         for _ in 0..STEPS_A_TILE {
             let Some(step) = self.schedule.steps.get_mut(self.next_step) else { break };
             let step = Step {
@@ -192,7 +200,7 @@ impl Pass {
         let maker = makers.get_mut(&step.operator).expect("the operator is in the pass");
         let made = maker.make(operator, &step.position, &inputs, output.as_mut())?;
         let Poll::Ready(finished) = made else {
-            self.unfinished = output;
+            (self.unfinished, self.is_paused) = (output, matches!(maker, TileMaker::Run(_)));
             return Poll::Pending;
         };
         self.finished.extend(finished);

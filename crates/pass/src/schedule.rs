@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use halocline_core::{Action, Formula, Region, Scan, Tiling};
+use halocline_core::{Action, Formula, LineKind, Lines, Region, Scan, Tiling};
 
 /// An order that holds no more than this stays in a core's cache, so no other is tried.
 const LEAN_BYTES: u64 = 1 << 20;
@@ -85,6 +85,11 @@ impl Work<'_> {
         let wishes = self.actions().filter_map(|action| match action {
             Action::Scan(scan) => Some(vec![scan.axis]),
             Action::Stencil(stencil) => Some(stencil.reaches.iter().map(|it| it.axis).collect()),
+            // A program makes all the tiles of its lines' results at once.
+            Action::Lines(Lines { kind: LineKind::Run(_), results }) => {
+                let rank = self.formula.root().wanted.rank();
+                Some((rank - results.len()..rank).collect())
+            }
             _ => None,
         });
         let mut orders: Vec<Vec<usize>> = Vec::new();
@@ -235,11 +240,11 @@ impl Puller<'_> {
         let (this, extents) = (&self.work.formula.operators[operator], self.work.extents);
         let inputs = match &this.action {
             Action::Read(_) | Action::Gather(_) | Action::Reduce(_) => Vec::new(),
-            Action::Map(_) | Action::Scan(_) | Action::Blocks(_) => {
+            Action::Map(_) | Action::Run(_) | Action::Scan(_) | Action::Blocks(_) => {
                 this.inputs.iter().map(|&input| self.pull(input, position)).collect()
             }
             Action::Lines(_) => {
-                // An input that many lines share has one position on some axes.
+                // An input that many lines share has one position on some axes, and any has one along the lines.
                 let nearest = |input: usize| {
                     let own = extents[&input].tiling.positions();
                     let axes = position.iter().zip(&own.0);

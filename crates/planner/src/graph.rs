@@ -39,6 +39,8 @@ pub struct Graph {
     pub endings: BTreeSet<Id>,
     /// The step that is being lowered.
     pub step: usize,
+    /// The size of the labels that its programs keep for their errors.
+    pub ruler_bytes: u64,
     known: BTreeMap<Digest, Id>,
     /// The size of every operator that was asked for, new or not, which bounds the work of
     /// planning.

@@ -6,6 +6,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem::replace,
+    ops::Range,
 };
 
 use halocline_core::{
@@ -27,6 +28,8 @@ const COLUMN_BRICKS: u64 = 16;
 /// The cells of whole lines that a brick, and a tile, are meant to have.
 const BRICK_OF_LINES: u64 = 1 << 22;
 const TILE_OF_LINES: u64 = 1 << 20;
+/// A program's tile has more, since it is quicker the more lines it runs at once.
+const TILE_OF_PROGRAM: u64 = 1 << 21;
 /// The cells that go into one tile of blocks.
 const TILE_OF_BLOCKS: u64 = 2 * TILE_CELLS;
 
@@ -410,6 +413,31 @@ impl Columns<'_> {
         face.shrink((TILE_OF_LINES / self.line()).min(TILE_CELLS / results), |cut| &mut cut.tile);
         face.0.into_iter().map(|(cut, _)| cut).collect()
     }
+
+    /// The same for a program, whose `longest` input or output has this many cells in a line.
+    pub fn face_of_program(&self, across: &[usize], longest: u64, results: u64) -> Vec<Cut> {
+        let mut face = self.tiles(across);
+        face.grow(self.brick().min(BRICK_OF_LINES) / longest);
+        face.shrink(BRICK_OF_LINES / results, |cut| &mut cut.brick);
+        face.shrink((TILE_OF_PROGRAM / longest).min(TILE_CELLS), |cut| &mut cut.tile);
+        face.0.into_iter().map(|(cut, _)| cut).collect()
+    }
+
+    /// Adds an axis along which the array is repeated, and gives its place.
+    pub fn repeat_along(&mut self, cells: Range<u64>) -> usize {
+        self.cuts.push(Cut { chunk: 1, brick: cells.end.next_power_of_two(), tile: 1 });
+        self.cells.0.push(cells);
+        self.cuts.len() - 1
+    }
+}
+
+/// Cuts along a program's lines. A brick has the `whole` of each axis, and the `results` of this many
+/// lines are cut into tiles that can be stored.
+pub fn cut_results(lines: u64, whole: &[u64], results: &[u64]) -> Vec<Cut> {
+    let cut = |(&len, &tile): (&u64, &u64)| (Cut { chunk: len, brick: len, tile }, tile);
+    let mut sides = Sides(whole.iter().zip(results).map(cut).collect());
+    sides.shrink(TILE_CELLS / lines, |cut| &mut cut.tile);
+    sides.0.into_iter().map(|(cut, _)| cut).collect()
 }
 
 /// The cut and the length of each of some axes.

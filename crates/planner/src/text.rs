@@ -1,6 +1,6 @@
 //! Plans as people read them.
 
-use halocline_core::{Cells, DType, Operand, Step, Values};
+use halocline_core::{Cells, DType, Operand, RunProgram, Step, Values};
 use serde_json::Value;
 
 use crate::{inline, lower::BinaryOp, types::Weak};
@@ -54,6 +54,20 @@ fn json(step: &Step) -> Value {
 
 /// As a method call, such as `isel(time=5:50)`.
 fn call(step: &Step, named: &dyn Fn(usize) -> String) -> String {
+    if let Step::Run(RunProgram { program, output, others, .. }) = step {
+        // A place starts with the function's name.
+        let name = program["places"][0].as_str().and_then(|it| it.split(',').next());
+        let name = name.map(|name| format!("{:?}", shorten(name, OPERAND_BYTES)));
+        let others = others.iter().map(|other| match other {
+            Operand::Literal(number) => Weak::from(number).to_string(),
+            Operand::Step { step } => named(*step),
+        });
+        let output = (*output > 0).then(|| format!("output={output}"));
+        return format!(
+            "run({})",
+            Vec::from_iter(name.into_iter().chain(others).chain(output)).join(", ")
+        );
+    }
     let step = json(step);
     let fields = |value: &Value| value.as_object().cloned().into_iter().flatten();
     let shown = |value: &Value| shorten(&argument(value, named), OPERAND_BYTES);

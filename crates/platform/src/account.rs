@@ -61,8 +61,15 @@ impl Account {
         self.counters.lock().add(counter, amount);
         let moves =
             matches!(counter, Counter::BytesRead | Counter::BytesWritten | Counter::BytesSent);
-        if let Some((stopwatch, _)) = self.timer.as_ref().filter(|_| moves) {
-            stopwatch.count_bytes(amount);
+        if moves {
+            self.note_work(amount);
+        }
+    }
+
+    /// Shows that the cores are getting on, as much as if they had moved this many bytes.
+    pub fn note_work(&self, bytes: u64) {
+        if let Some((stopwatch, _)) = &self.timer {
+            stopwatch.count_bytes(bytes);
         }
     }
 

@@ -102,12 +102,12 @@ impl Program {
     }
 
     /// About the nanoseconds that it takes to go once through its instructions, for one line.
-    pub fn cost(&self) -> f64 {
+    pub fn cost(&self) -> u64 {
         let cost = |instruction: &Instruction| match instruction {
-            Instruction::Call { .. } => 10.0,
-            _ => 0.1,
+            Instruction::Call { .. } => 100,
+            _ => 1,
         };
-        self.instructions.iter().map(cost).sum()
+        self.instructions.iter().map(cost).sum::<u64>().div_ceil(10)
     }
 }
 

@@ -15,4 +15,4 @@ mod run;
 mod verify;
 
 pub use code::{Parameter, Program, Type};
-pub use run::{Failure, Input, Interpreter, Progress};
+pub use run::{Failure, Input, Interpreter, LANES, Progress};

@@ -12,7 +12,7 @@ pub enum Error {
         /// One cell where it does not, as an index into the sum's input.
         cell: Vec<u64>,
     },
-    /// A cast or an integer total has a cell that its type cannot hold.
+    /// A cast or an integer total has a cell that its type cannot hold, or a program fails.
     /// A job may succeed all the same, if its output depends on no such cell.
     Unfit,
 }

@@ -16,6 +16,7 @@ use crate::{
     error::require,
     moves::Dim,
     operands::Operand,
+    program::Run,
     step::{Cumsum, Interpolate, Pick, Smooth, Step, written},
     windows::Rule,
 };
@@ -140,6 +141,9 @@ impl<'a> Plan<'a> {
 
     /// What a step would give if it came next.
     pub fn evaluate(&self, step: &Value) -> Result<Branch> {
+        if step["op"] == "run" {
+            return self.run(&Run::deserialize(step).map_err(|it| Error::Invalid(it.to_string()))?);
+        }
         if let Ok(analysis) = Analysis::deserialize(step) {
             return self.analyse(&analysis, step["op"].as_str().unwrap_or_default());
         }

@@ -95,6 +95,11 @@ pub fn run_statistics(seed: u64) -> Summary {
     run_with(seed, halocline_reference::draw::statistics)
 }
 
+/// The same, with plans that also run users' programs.
+pub fn run_programs(seed: u64) -> Summary {
+    run_with(seed, halocline_reference::draw::with_programs)
+}
+
 fn run_with(seed: u64, draw: halocline_reference::draw::Drawer) -> Summary {
     let mut rng = Rng::with_seed(seed);
     let is_mixed = MIXED_SEEDS.contains(&seed);

@@ -2,7 +2,8 @@
 
 use halocline_sim::{
     BACKUP_SEEDS, DISK_SEEDS, MIXED_SEEDS, SHARING_SEEDS, STRIPE_SEEDS, TWO_DISK_SEEDS, run,
-    run_analyses, run_flawed, run_flawed_analyses, run_flawed_statistics, run_statistics,
+    run_analyses, run_flawed, run_flawed_analyses, run_flawed_statistics, run_programs,
+    run_statistics,
 };
 
 #[test]
@@ -76,6 +77,14 @@ fn the_first_seeds_keep_them_in_statistics() {
         println!("seed {seed}");
         assert!(run_statistics(seed).commits > 0);
         assert!(run_flawed_statistics(seed).commits > 0);
+    }
+}
+
+#[test]
+fn the_first_seeds_keep_them_with_programs() {
+    for seed in 0..1 {
+        println!("seed {seed}");
+        assert!(run_programs(seed).commits > 0);
     }
 }
 

@@ -20,6 +20,19 @@ pub struct Apply {
     pub position: Option<usize>,
 }
 
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RunProgram {
+    pub program: serde_json::Value,
+    #[serde(default)]
+    pub output: usize,
+    #[serde(default)]
+    pub others: Vec<Operand>,
+    /// Of the core dimensions that no input has.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub sizes: BTreeMap<String, u64>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Take {

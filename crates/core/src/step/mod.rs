@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub use self::{
     analysis::{
         Apply, BinKey, Bins, Coarsen, Interp, InterpMethod, Pad, PadMode, Polyfit, Quantile,
-        Regrid, RollingExp, Take, Transform, Weighted,
+        Regrid, RollingExp, RunProgram, Take, Transform, Weighted,
     },
     operand::{Cells, Literal, Operand, Values, WrittenCoord},
     select::{IndexRange, Label, LabelRange, Lookup, Method, Pick},
@@ -258,6 +258,7 @@ pub enum Step {
     Std(Weighted),
     Average(Weighted),
     Regrid(Regrid),
+    Run(RunProgram),
 }
 
 /// The trapezoidal rule along a coordinate.

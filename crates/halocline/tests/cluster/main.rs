@@ -24,6 +24,7 @@ mod plan_faults;
 mod plan_reruns;
 mod plan_witness;
 mod plans;
+mod programs;
 mod racks;
 mod recovery;
 mod reuse;

@@ -97,6 +97,12 @@ async fn random_analyses_follow_appends_and_region_writes() {
 }
 
 #[tokio::test]
+async fn random_programs_follow_appends_and_region_writes() {
+    let lab = Lab::start("--nodes 5 --brick-bytes 900").await;
+    random_reruns(&lab, draw::with_programs, 400..404, 1000).await;
+}
+
+#[tokio::test]
 async fn random_statistics_follow_appends_and_region_writes() {
     random_reruns(
         &Lab::start("--nodes 5 --brick-bytes 900").await,

@@ -183,6 +183,12 @@ async fn statistics_on_five_nodes_with_tiny_bricks() {
 }
 
 #[tokio::test]
+async fn programs_on_five_nodes_with_tiny_bricks() {
+    let lab = Lab::start("--nodes 5 --brick-bytes 256").await;
+    drawn_plans(&lab, draw::with_programs, 0..4, 1000).await;
+}
+
+#[tokio::test]
 async fn statistics_on_bricks_of_several_tiles() {
     drawn_plans(
         &Lab::start("--nodes 5 --brick-bytes 160KiB").await,

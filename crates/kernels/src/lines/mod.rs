@@ -77,7 +77,7 @@ impl LineKernel {
         let (mut room, mut rooms) = (Vec::new(), vec![Vec::new(); others.len()]);
         let (mut ranker, mut fitter) = (quantiles::Ranker::default(), fit::Fitter::default());
         let results = &mut vec![0.0; self.results][..];
-        for (shared, nth) in pairs(first.1, others.first().unwrap_or(first).1, self.rank) {
+        for (shared, nth) in line_pairs(first.1, others.first().unwrap_or(first).1, self.rank) {
             self.prepare(others, shared, &mut rooms);
             let (values, pools) = (self.line(first, nth, &mut room), self.pools.as_deref());
             let Guide { runs, matrix, along, .. } = &self.guide;
@@ -99,6 +99,7 @@ impl LineKernel {
                 LineKind::Crossings { levels } => crossings(values, along, levels, results),
                 LineKind::Sparse => matrix.times(values, results),
                 LineKind::InRuns { .. } => unreachable!("runs are not cut again"),
+                LineKind::Run(_) => unreachable!("a program is interpreted"),
             }
             let output = &mut output[nth * self.results * dtype.size()..];
             match dtype {
@@ -146,7 +147,7 @@ impl LineKernel {
 
 /// For each line of `all`, the place of the line of `shared` that goes with it, and its own place.
 /// They come in order. A line spans `rank` axes.
-fn pairs(all: &Region, shared: &Region, rank: usize) -> Vec<(usize, usize)> {
+pub fn line_pairs(all: &Region, shared: &Region, rank: usize) -> Vec<(usize, usize)> {
     let mut pairs = vec![(0, 0)];
     for axis in 0..all.rank() - rank {
         let [few, len] = [shared, all].map(|it| it.len(axis) as usize);

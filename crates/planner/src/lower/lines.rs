@@ -70,15 +70,8 @@ impl Lowering<'_> {
         for input in &mut inputs[usize::from(matches!(kind, LineKind::IntegerBins { .. }))..] {
             *input = frame.cast(*input, types::inexact(frame.dtype(*input)))?;
         }
-        // The cells that are fetched may be wider than those that are made from them.
-        let is_fetched = |&id: &Id| match frame.graph.operators[id].action {
-            Action::Gather(_) => frame.is_filled_by(id),
-            _ => !frame.graph.is_elementwise(id),
-        };
-        let below = inputs.iter().flat_map(|&input| frame.graph.elementwise_below(input));
-        let size_of = |id| frame.dtype(id).size() as u64;
-        let sizes = Vec::from_iter(below.filter(is_fetched).map(size_of));
-        let size = sizes.iter().copied().fold(size_of(inputs[0]), u64::max);
+        let sizes = frame.fetched_sizes(&inputs);
+        let size = sizes.iter().copied().fold(frame.dtype(inputs[0]).size() as u64, u64::max);
         let cuts = self.graph.layout(grid).cuts.clone();
         let mut columns = Columns { cuts, cells: reached, along: &along };
         let mut copy = columns.narrowed(&across, size);
@@ -155,7 +148,12 @@ impl Lowering<'_> {
     }
 
     /// Moves operators to a grid with the same coordinates, where those that fill it are stored.
-    fn store_on(&mut self, grid: usize, cells: &Region, operators: &mut [Id]) -> Result<()> {
+    pub(super) fn store_on(
+        &mut self,
+        grid: usize,
+        cells: &Region,
+        operators: &mut [Id],
+    ) -> Result<()> {
         let same = Vec::from_iter((0..cells.rank()).map(|axis| Index::Along { axis, offset: 0 }));
         let mut frame = Frame { graph: &mut self.graph, grid: Some(grid), region: cells.clone() };
         frame.spread_or_store(operators, &same)?;
@@ -397,7 +395,11 @@ impl Lowering<'_> {
 impl Frame<'_> {
     /// Spreads operators over this box. If a brick could not hold all that they are made from, they
     /// are first stored on their own grid.
-    fn spread_or_store(&mut self, operators: &mut [Id], indices: &[Index]) -> Result<()> {
+    pub(super) fn spread_or_store(
+        &mut self,
+        operators: &mut [Id],
+        indices: &[Index],
+    ) -> Result<()> {
         let spread = operators.iter().map(|&operator| self.spread(operator, indices));
         let spread: Vec<_> = spread.collect::<Result<_>>()?;
         let layout = self.graph.layout(self.grid.expect("lines lie on a grid"));
@@ -417,6 +419,16 @@ impl Frame<'_> {
             *operator = spread;
         }
         Ok(())
+    }
+
+    /// The sizes of the cells that are fetched to make some operators, which may be wider than their own.
+    pub(super) fn fetched_sizes(&self, operators: &[Id]) -> Vec<u64> {
+        let is_fetched = |&id: &Id| match self.graph.operators[id].action {
+            Action::Gather(_) => self.is_filled_by(id),
+            _ => !self.graph.is_elementwise(id),
+        };
+        let below = operators.iter().flat_map(|&operator| self.graph.elementwise_below(operator));
+        below.filter(is_fetched).map(|id| self.dtype(id).size() as u64).collect()
     }
 
     /// Whether an operator that has been spread is more than a small array, repeated.
@@ -440,7 +452,7 @@ impl Frame<'_> {
     }
 }
 
-fn check_line(cells: u64) -> Result<()> {
+pub(super) fn check_line(cells: u64) -> Result<()> {
     ensure!(
         cells <= limits::LINE_CELLS,
         Invalid,

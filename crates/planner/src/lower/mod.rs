@@ -14,6 +14,7 @@ mod named;
 mod reductions;
 mod regrid;
 mod relabel;
+mod run;
 mod running;
 mod runs;
 mod scans;
@@ -127,6 +128,7 @@ pub fn used_by(step: &Step) -> Vec<usize> {
     };
     let listed = match step {
         Step::Apply(Apply { others, .. }) | Step::Concat { others, .. } => others.iter().collect(),
+        Step::Run(run) => run.others.iter().collect(),
         Step::Bins(bins) => bins.keys.iter().map(|key| &key.of).collect(),
         Step::Transform(transform) => vec![&transform.target_data],
         Step::Var(it) | Step::Std(it) | Step::Average(it) => it.weights.iter().collect(),
@@ -229,6 +231,7 @@ impl Lowering<'_> {
     fn analysis(&mut self, input: Value, step: &Step) -> Result<Value> {
         match step {
             Step::Apply(apply) => self.apply(&input, apply),
+            Step::Run(run) => self.run(input, run),
             Step::Isin { values } => self.isin(input, values),
             Step::Coordinate { name } => self.coordinate(&input, name),
             Step::Positions {} => self.positions(input),

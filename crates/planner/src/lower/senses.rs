@@ -73,13 +73,9 @@ pub fn kept_by(step: &Step) -> Sense {
         Bins(it) => of_fold(it.fold),
         Stencil(it) if (it.weights.iter().sum::<f64>() - 1.0).abs() < 1e-12 => Sense::Date,
         Stencil(_) => Sense::Duration,
-        Apply(it) if ["floor", "trunc"].contains(&&*it.function) => Sense::Digits,
-        Apply(it) if ["ceil", "rint"].contains(&&*it.function) => Sense::Date,
-        Apply(it) if ["remainder", "fmod", "floor_divide", "copysign"].contains(&&*it.function) => {
-            Sense::Duration
-        }
+        Apply(it) => of_function(&it.function),
         Astype { dtype } if *dtype != DType::Bool => Sense::Digits,
-        Apply(_)
+        Run(_)
         | Astype { .. }
         | RollingVar(_)
         | Var(_)
@@ -119,6 +115,15 @@ impl Described {
         if scale.sense() == Sense::Date {
             scale.mark_spans(Arc::make_mut(&mut self.attrs));
         }
+    }
+}
+
+fn of_function(name: &str) -> Sense {
+    match name {
+        "floor" | "trunc" => Sense::Digits,
+        "ceil" | "rint" => Sense::Date,
+        "remainder" | "fmod" | "floor_divide" | "copysign" => Sense::Duration,
+        _ => Sense::Quantity,
     }
 }
 

@@ -44,7 +44,7 @@ pub struct Costs {
     pub repeat: f64,
     /// The bytes of other bricks that it holds while one is made.
     pub held: u64,
-    /// Whether it may be stored: it ends a step that is not elementwise, or it follows one and has
+    /// Whether it may be stored: it ends a step that is not elementwise, or is a user's program, or it follows one and has
     /// several users, each of which would otherwise compute it and all the elementwise steps before it.
     pub may_store: bool,
     /// Whether it has to be stored, whatever that costs.
@@ -77,7 +77,10 @@ impl Model {
                 read: bytes * READ_BYTE,
                 repeat: traffic::summarised(operator, graph.layout_of(id)) / f64::from(copies),
                 held: traffic::held_bytes(operator, &graph.layout_of(id).cuts),
-                may_store: operator.exchanges() || graph.endings.contains(&id) || is_shared,
+                may_store: operator.exchanges()
+                    || operator.run().is_some()
+                    || graph.endings.contains(&id)
+                    || is_shared,
                 must_store: can_overflow(operator, graph),
             };
         }
@@ -96,6 +99,7 @@ fn each_cell(operator: &Operator) -> f64 {
             (Function::Named { name, .. }, _) => Named::find(&name).map_or(MAP, |it| it.cost),
             _ => MAP,
         },
+        Action::Run(run) => run.cost as f64,
         Action::Scan(_) | Action::Reduce(_) | Action::Lines(_) | Action::Blocks(_) => SCAN,
         Action::Stencil(stencil) => match &stencil.kind {
             StencilKind::Smooth { .. } => {

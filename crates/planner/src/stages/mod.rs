@@ -121,7 +121,7 @@ fn needed(graph: &Graph, result: &Value) -> BTreeMap<Id, Operator> {
         } else if !can_overflow(&operator, graph) {
             operator.wanted = wanted;
         }
-        let reads = operator.inputs.iter().map(|&input| (input, operator.reads()));
+        let reads = operator.inputs.iter().map(|&it| (it, operator.reads_of(&graph.operators[it])));
         let gathers =
             gathered(&operator).map(|(table, gather)| (table, gather.project(&operator.wanted)));
         reads.chain(gathers).for_each(|(id, cells)| want(&mut wants, id, cells));
@@ -133,11 +133,13 @@ fn needed(graph: &Graph, result: &Value) -> BTreeMap<Id, Operator> {
 /// Leaves each operator with only the cells that this formula wants. Other stages may want more.
 fn narrow(operators: &mut [Operator]) {
     let mut wants = BTreeMap::new();
-    for (place, operator) in operators.iter_mut().enumerate().rev() {
+    for place in (0..operators.len()).rev() {
         if let Some(wanted) = wants.remove(&place) {
-            operator.wanted = wanted;
+            operators[place].wanted = wanted;
         }
-        operator.inputs.iter().for_each(|&input| want(&mut wants, input, operator.reads()));
+        for &input in &operators[place].inputs {
+            want(&mut wants, input, operators[place].reads_of(&operators[input]));
+        }
     }
 }
 

@@ -2,8 +2,8 @@
 
 use fastrand::Rng;
 use halocline_core::{
-    Action, ErrorKind, Formula, Function, Gather, Labels, Operator, Region, Schema, Step, Stored,
-    Table,
+    Action, Cut, ErrorKind, Formula, Function, Gather, Labels, Operator, Region, Schema, Step,
+    Stored, Table,
 };
 use halocline_planner::{Calculation, Source, describe, needs_labels, plan};
 use halocline_reference::{Array, DType, Error, Sources, draw};
@@ -66,7 +66,13 @@ fn check(Calculation { formulas, output, labels, .. }: &Calculation, sources: &[
                 None => assert!(sources[*grid].schema.region.contains(&operator.wanted)),
             }
             for &input in &operator.inputs {
-                assert!(operators[..place][input].wanted.contains(&operator.reads()));
+                let own = &operators[..place][input];
+                let reads = if operator.run().is_some() {
+                    operator.reads_of(own)
+                } else {
+                    operator.reads()
+                };
+                assert!(own.wanted.contains(&reads));
                 is_exchanged[input] |= operator.exchanges() || is_exchanged[place];
             }
             match &operator.action {
@@ -91,7 +97,7 @@ fn check(Calculation { formulas, output, labels, .. }: &Calculation, sources: &[
                     );
                 }
                 Action::Reduce(_) => assert!(!is_exchanged[place]),
-                Action::Scan(_) | Action::Stencil(_) => {}
+                Action::Scan(_) | Action::Stencil(_) | Action::Run(_) => {}
                 Action::Blocks(_) => {
                     for finer in formulas[stage].in_pass(&operator.inputs) {
                         let Operator { action, wanted, .. } = &operators[finer];
@@ -102,7 +108,11 @@ fn check(Calculation { formulas, output, labels, .. }: &Calculation, sources: &[
                 Action::Lines(lines) => {
                     let cells = operator.reads().hull(&operator.wanted);
                     let cuts = layout.as_ref().unwrap().cuts.iter().zip(cells.shape());
-                    assert!(cuts.skip(lines.first_axis(&cells)).all(|(cut, len)| cut.tile == len));
+                    let spans =
+                        |cut: &Cut| if operator.run().is_some() { cut.brick } else { cut.tile };
+                    assert!(
+                        cuts.skip(lines.first_axis(&cells)).all(|(cut, len)| spans(cut) == len)
+                    );
                     assert_eq!(place + 1, operators.len());
                 }
             }
@@ -148,6 +158,11 @@ fn so_it_does_in_an_analysis() {
 #[test]
 fn so_it_does_in_statistics() {
     agrees_with_the_reference(draw::statistics, check);
+}
+
+#[test]
+fn so_it_does_with_programs() {
+    agrees_with_the_reference(draw::with_programs, check);
 }
 
 fn agrees_with_the_reference(draw: draw::Drawer, check: fn(&Calculation, &[Source])) {

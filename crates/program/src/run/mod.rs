@@ -147,9 +147,11 @@ impl Interpreter {
         outputs: &mut [Option<&mut [u8]>],
     ) -> Result<Progress, Failure> {
         let mut batch = self.batch.take().unwrap_or_else(|| self.new_batch());
-        batch.work = 0;
         let progress = vectorised!(|_| self.run(&mut batch, lines, inputs, outputs));
-        if progress != Ok(Progress::Paused) {
+        // Work is counted across calls, so that many short ones end in a pause too.
+        if progress == Ok(Progress::Paused) {
+            batch.work = 0;
+        } else {
             (self.done, self.running) = (0, 0);
         }
         self.batch = Some(batch);

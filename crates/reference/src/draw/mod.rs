@@ -6,6 +6,7 @@
 mod analysis;
 mod arrays;
 mod programs;
+mod runs;
 mod statistics;
 mod steps;
 
@@ -40,15 +41,21 @@ pub fn statistics(rng: &mut Rng, source: &Array, sources: &Sources, operations: 
     draw(rng, source, sources, operations, Range::Statistics)
 }
 
+/// As [`analysis`], but half of its operations run programs.
+pub fn with_programs(rng: &mut Rng, source: &Array, sources: &Sources, operations: usize) -> Drawn {
+    draw(rng, source, sources, operations, Range::Programs)
+}
+
 /// The operations to draw from. New ones get a new range, so that each seed keeps its plan.
 #[derive(Clone, Copy, PartialEq)]
 enum Range {
     Plain,
     Analysis,
     Statistics,
+    Programs,
 }
 
-/// [`plan`], [`analysis`] or [`statistics`].
+/// [`plan`], [`analysis`], [`statistics`] or [`with_programs`].
 pub type Drawer = fn(&mut Rng, &Array, &Sources, usize) -> Drawn;
 
 fn draw(

@@ -17,6 +17,9 @@ impl Draw<'_> {
         if self.range == Range::Statistics && self.rng.bool() {
             return self.statistic();
         }
+        if self.range == Range::Programs && self.rng.bool() {
+            return self.run();
+        }
         if self.range != Range::Plain && self.rng.bool() {
             return self.analysis();
         }

@@ -2,9 +2,11 @@
 //! from the JSON. It trusts that a program is well formed.
 
 mod expressions;
+mod step;
 
 use serde_json::Value;
 
+pub(crate) use self::step::Run;
 use crate::{
     DType,
     dtype::Cell,
@@ -30,11 +32,7 @@ pub fn run(program: &Value, sizes: &[u64], inputs: &[&[u8]]) -> Result<Vec<Vec<u
     Ok(outputs(program, sizes, inputs)?.into_iter().map(encode).collect())
 }
 
-pub(crate) fn outputs(
-    program: &Value,
-    sizes: &[u64],
-    inputs: Vec<Vec<Number>>,
-) -> Result<Vec<List>, Failed> {
+fn outputs(program: &Value, sizes: &[u64], inputs: Vec<Vec<Number>>) -> Result<Vec<List>, Failed> {
     let of = |key: &str, cells: &dyn Fn(usize, &Value, DType) -> Vec<Number>| {
         let each = list(&program[key]).iter().enumerate().map(|(nth, it)| {
             let dtype = dtype_of(&it["type"]);
@@ -70,9 +68,9 @@ pub(crate) fn outputs(
     }
 }
 
-pub(crate) struct List {
-    pub dtype: DType,
-    pub cells: Vec<Number>,
+struct List {
+    dtype: DType,
+    cells: Vec<Number>,
     longest: i128,
 }
 
@@ -222,15 +220,15 @@ impl Line<'_> {
     }
 }
 
-pub(crate) fn list(value: &Value) -> &[Value] {
+fn list(value: &Value) -> &[Value] {
     value.as_array().map_or(&[], Vec::as_slice)
 }
 
-pub(crate) fn place(value: &Value) -> usize {
+fn place(value: &Value) -> usize {
     value.as_u64().expect("a position") as usize
 }
 
-pub(crate) fn dtype_of(name: &Value) -> DType {
+fn dtype_of(name: &Value) -> DType {
     DType::named(name.as_str().unwrap_or_default()).expect("a type")
 }
 

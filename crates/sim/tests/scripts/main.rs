@@ -16,6 +16,7 @@ mod moves;
 mod panics;
 mod patience;
 mod precedents;
+mod programs;
 mod queues;
 mod quorum;
 mod readings;

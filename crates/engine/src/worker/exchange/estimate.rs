@@ -24,7 +24,11 @@ pub fn input_bytes(
         let cells = plan.cells_made(operator, brick).ok()?;
         let totals = || Some(Breadth::of(plan, operator, brick).ok()?.reservation(totals_bytes));
         let supplied = match action {
-            Action::Read(_) | Action::Map(_) | Action::Lines(_) | Action::Blocks(_) => 0,
+            Action::Read(_)
+            | Action::Map(_)
+            | Action::Run(_)
+            | Action::Lines(_)
+            | Action::Blocks(_) => 0,
             Action::Gather(gather) => tables.cells_in_memory(gather, &cells) * dtype.size() as u64,
             Action::Scan(scan) => {
                 // A piece of a chunk needs a seed as well as a carry.

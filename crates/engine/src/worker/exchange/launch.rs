@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use halocline_core::{Action, BrickId, DType, Layout, Region, Result, Scan};
+use halocline_core::{Action, BrickId, DType, Layout, LineKind, Lines, Region, Result, Scan};
 use halocline_pass::{Builder, Demand, FinishedScan, Goal, Input, Pass, ScanStart};
 
 use super::{
@@ -23,6 +23,8 @@ use crate::{
 
 /// Ordering this many tiles takes less time than waiting for a turn on a busy core.
 const FEW_TILES: u64 = 256;
+/// A core's output is judged in bytes, so a program's millisecond counts as what other work moves in one.
+const BYTES_A_PAUSE: u64 = 1 << 20;
 
 /// What a pass is for.
 pub enum Purpose {
@@ -83,6 +85,10 @@ impl Exchange {
                 }
                 (Action::Gather(gather), _) => {
                     Input::Table(self.tables.fetch(operator, gather, &demand.cells, account).await?)
+                }
+                (Action::Run(_) | Action::Lines(Lines { kind: LineKind::Run(_), .. }), _) => {
+                    let account = account.clone();
+                    Input::Run(Box::new(move || account.note_work(BYTES_A_PAUSE)))
                 }
                 (Action::Map(_) | Action::Lines(_) | Action::Blocks(_), _) => Input::Nothing,
                 (Action::Scan(scan), Supplied::Carry(carry)) => {

@@ -133,9 +133,10 @@ impl BrickInputs {
         let supplied = match (action, supplied) {
             (Action::Read(_), Supplied::Stored(brick)) => brick.entry.hash,
             (Action::Gather(_) | Action::Reduce(_), Supplied::Deferred(hash)) => *hash,
-            (Action::Map(_) | Action::Lines(_) | Action::Blocks(_), Supplied::Nothing) => {
-                Digest::default()
-            }
+            (
+                Action::Map(_) | Action::Run(_) | Action::Lines(_) | Action::Blocks(_),
+                Supplied::Nothing,
+            ) => Digest::default(),
             (Action::Scan(_), Supplied::Carry(Carry { carry, seed, is_isolated, .. })) => {
                 let hashes = [carry, seed].map(|it| it.as_ref().map(Partial::key));
                 Digest::of_value(&(hashes, is_isolated))

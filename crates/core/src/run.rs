@@ -1,0 +1,94 @@
+//! A user's own function, as an operator runs it. The `program` crate verifies and interprets it.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Coord, CoordValues, DType, Digest};
+
+/// One output of a program, which takes the operator's inputs in their order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Run {
+    /// The program's JSON, which the planner has verified.
+    pub program: Arc<str>,
+    /// A hash of what the program computes.
+    pub key: Digest,
+    /// The size of each of its core dimensions.
+    pub sizes: Vec<u64>,
+    /// The place of the output among the program's.
+    pub output: usize,
+    /// The most lines that are run at once, and the memory that this takes.
+    pub lanes: usize,
+    /// See `lanes`.
+    pub memory_bytes: u64,
+    /// About the nanoseconds that a line takes, if it has no loop.
+    pub cost: u64,
+    /// What names a line that fails. They are no part of a reuse key.
+    pub rulers: Vec<Ruler>,
+}
+
+/// The labels along one of the axes that a program's lines are spread over.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ruler {
+    /// The axis of the operator's grid.
+    pub axis: usize,
+    /// Its dimension.
+    pub dim: String,
+    /// Its labels from the start of the operator's domain. Of evenly spaced ones it has the first two.
+    labels: Option<Coord>,
+}
+
+impl Ruler {
+    /// It leaves out labels that would take more than `most_bytes`.
+    pub fn new(axis: usize, dim: &str, mut labels: Option<Coord>, most_bytes: u64) -> Self {
+        if let Some(Coord { values: CoordValues::Numbers(dtype, bytes), .. }) = &mut labels
+            && (bytes.as_chunks().0.iter().zip(0..))
+                .all(|(label, index)| evenly_spaced(*dtype, bytes, index) == Some(*label))
+            && dtype.size() == 8
+        {
+            bytes.truncate(16);
+        }
+        let mut ruler = Self { axis, dim: dim.into(), labels };
+        if ruler.bytes() > most_bytes {
+            ruler.labels = None;
+        }
+        ruler
+    }
+
+    /// About its size in a formula.
+    pub fn bytes(&self) -> u64 {
+        postcard::experimental::serialized_size(self).map_or(u64::MAX, |bytes| bytes as u64)
+    }
+
+    /// A coordinate with only the label at this index.
+    pub fn label(&self, index: u64) -> Option<Coord> {
+        let all = self.labels.as_ref()?;
+        let values = match &all.values {
+            CoordValues::Text(names) => CoordValues::Text(vec![names.get(index as usize)?.clone()]),
+            CoordValues::Numbers(dtype, bytes) => {
+                let listed = bytes.chunks(dtype.size()).nth(index as usize).map(<[u8]>::to_vec);
+                let cell =
+                    listed.or_else(|| evenly_spaced(*dtype, bytes, index).map(Into::into))?;
+                CoordValues::Numbers(*dtype, cell.into())
+            }
+        };
+        Some(Coord { values, ..all.clone() })
+    }
+}
+
+/// The label at an index, if all were as far apart as the first two.
+fn evenly_spaced(dtype: DType, labels: &[u8], index: u64) -> Option<[u8; 8]> {
+    let &[first, second] = labels.as_chunks::<8>().0.first_chunk()?;
+    match dtype {
+        DType::Int64 => {
+            let [first, second] = [first, second].map(i64::from_le_bytes);
+            let step = second.wrapping_sub(first);
+            Some(first.wrapping_add(step.wrapping_mul(index as i64)).to_le_bytes())
+        }
+        DType::Float64 => {
+            let [first, second] = [first, second].map(f64::from_le_bytes);
+            Some((first + (second - first) * index as f64).to_le_bytes())
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,111 @@
+//! The step `run`.
+
+use std::collections::BTreeMap;
+
+use serde::Deserialize;
+use serde_json::Value;
+
+use super::{dtype_of, list, outputs, place};
+use crate::{
+    Array, DType, Error, Result,
+    error::require,
+    moves::Dim,
+    number::Number,
+    operands::Operand,
+    plan::{Branch, Plan},
+    step::written,
+};
+
+#[derive(Deserialize)]
+pub(crate) struct Run {
+    program: Value,
+    #[serde(default)]
+    output: usize,
+    #[serde(default)]
+    others: Vec<Value>,
+    #[serde(default)]
+    sizes: BTreeMap<String, usize>,
+}
+
+impl Plan<'_> {
+    pub(crate) fn run(&self, run: &Run) -> Result<Branch> {
+        let Run { program, output, others, sizes } = run;
+        let (inputs, names) = (list(&program["inputs"]), list(&program["dims"]));
+        let output = (*output, list(&program["outputs"]).get(*output));
+        let (nth, Some(output)) = output else {
+            return Err(Error::Invalid("no such output".into()));
+        };
+        let (mut branches, mut operands) =
+            (vec![self.last()?], vec![Operand::Array(self.last()?.array.clone())]);
+        for other in others {
+            let branch =
+                other["step"].as_u64().map(|step| self.result(step as usize)).transpose()?;
+            operands.push(
+                branch.map_or_else(|| written(other), |it| Ok(Operand::Array(it.array.clone())))?,
+            );
+            branches.extend(branch);
+        }
+        require(inputs.len() == operands.len(), "an operand for each input")?;
+        require(branches.iter().any(|it| it.is_stored), "an input must be stored")?;
+
+        let mut labels = branches[0].array.clone();
+        branches.iter().try_for_each(|it| labels.adopt_coords(&it.array))?;
+        let dim = |name: &str| {
+            let find = |it: &&Branch| it.array.all_dims().into_iter().find(|dim| dim.name == name);
+            let stored = branches.iter().filter(|it| it.is_stored).find_map(find);
+            let len = branches
+                .iter()
+                .find_map(find)
+                .map(|it| it.len as usize)
+                .or(sizes.get(name).copied());
+            let dim = stored.unwrap_or_else(|| Dim::new(name, len.unwrap_or(0)));
+            Dim { coordinate: labels.coords.get(name).cloned(), ..dim }
+        };
+        let core = Vec::from_iter(names.iter().map(|name| dim(name.as_str().unwrap_or_default())));
+        let is_sized =
+            |it: &Dim| it.len > 0 && sizes.get(&it.name).is_none_or(|&len| len as u64 == it.len);
+        require(core.iter().all(is_sized), "a core dimension has one size")?;
+        let mut across: Vec<Dim> = Vec::new();
+        for name in branches.iter().flat_map(|it| &it.array.dims) {
+            if across.iter().chain(&core).all(|it| it.name != *name) {
+                across.push(dim(name));
+            }
+        }
+        let mut cut = Vec::from_iter(branches.iter().flat_map(|it| it.cut.clone()));
+        if core.is_empty() {
+            let (frame, _) = self.line_up(&Vec::from_iter(others), None)?;
+            (across, cut) = (frame.array.all_dims(), frame.cut.into_iter().collect());
+        }
+        let frame = |parameter: &Value| {
+            let own = list(&parameter["dims"]).iter().map(|dim| core[place(dim)].clone());
+            Array::build(&Vec::from_iter(across.iter().cloned().chain(own)), DType::Bool, |_| {
+                false.into()
+            })
+        };
+
+        let mut columns = Vec::new();
+        for (input, operand) in inputs.iter().zip(&operands) {
+            let (frame, dtype) = (frame(input)?, dtype_of(&input["type"]));
+            let (own, own_dims) = match operand {
+                Operand::Array(array) => (array.dtype, &array.dims[..]),
+                _ => (dtype, &[][..]),
+            };
+            let is_exact = dtype.common(own) == dtype && (own == dtype || own.size() < 8);
+            require(is_exact, "an input's type must hold its cells")?;
+            let has_all = frame.dims[across.len()..].iter().all(|dim| own_dims.contains(dim));
+            require(has_all, "an input must have its core dimensions")?;
+            columns.push(operand.converted(&frame, dtype)?);
+        }
+        let lines = across.iter().map(|it| it.len as usize).product::<usize>();
+        let (sizes, mut cells) = (Vec::from_iter(core.iter().map(|it| it.len)), Vec::new());
+        for line in 0..lines {
+            let of_line =
+                |all: &Vec<Number>| all.chunks(all.len() / lines).nth(line).map(Vec::from);
+            let made = outputs(program, &sizes, columns.iter().filter_map(of_line).collect());
+            cells.extend(made.map_err(|_| Error::Unfit)?.remove(nth).cells);
+        }
+        let array = frame(output)?.with_cells(dtype_of(&output["type"]), &cells);
+        let cut = cut.into_iter().filter(|dim| array.dims.contains(dim)).collect();
+        Ok(Branch { array, is_stored: true, cut })
+    }
+}
