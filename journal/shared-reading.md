@@ -147,6 +147,14 @@ On the rig's `even`, one run of each in turn with b2ca3127 took 1.29 limits agai
 
 The 350 MB/s is from this machine, where a node that shared on one core moved 240 to 330. The rule takes each of `--threads` for a core, so nodes that have fewer real ones share too much.
 
+### The second try
+
+Each run now measures its disks afresh (`sharing/thrift.rs`), in samples of 8 MiB or half a second of work. Above 75 MB/s for each core, its passes leave the agenda and read as they do with sharing off.
+Nothing is remembered between runs, and the bricks that follow a slow sample share again, so a burst costs only the bricks that were open. A link that brings under an eighth of the disks' rate is left alone for a while.
+
+A limit of 100 MB/s a core was tried first. Twelve nodes on one real disk saw about 105 each, and still sent 0.63 sources: 4.9 CPU seconds a GiB, against 2.4 with sharing off.
+Passes at first left the agenda for a slow link too. On the rig's `flash` a cummax then took 14.7 s against 11.6, in one run on a busy machine, probably because reading tile by tile holds a core while a slow disk works.
+
 ## What to do next
 
 A mean still reads 1.75 sources, where 1.5 would balance disks and links. Its idle disks race the link, and its first three turns go to whichever bricks open first. Reading later stretches instead of racing was tried

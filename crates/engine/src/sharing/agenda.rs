@@ -150,6 +150,13 @@ impl Agenda {
         self.passes.remove(&rank);
     }
 
+    /// Ends all the passes' streams, so that they read for themselves.
+    pub fn dismiss(&mut self) {
+        for pass in std::mem::take(&mut self.passes).into_values().filter(|it| it.may_preload) {
+            pass.needs.front().map(Need::preload_brick);
+        }
+    }
+
     /// Sends a pass its next stretches once they have arrived. With none left, it drops the sender.
     pub fn want(&mut self, rank: Rank, sender: oneshot::Sender<Tiles>) {
         if let Some(pass) = self.passes.get_mut(&rank).filter(|pass| !pass.needs.is_empty()) {
@@ -170,9 +177,9 @@ impl Agenda {
     }
 
     /// Starts all that should start now, and says when to look again if nothing else happens.
-    pub fn act(&mut self) -> Option<Instant> {
-        let shares =
-            self.local.settings.sharing == Sharing::Always || self.load.borrow().is_disk_bound();
+    pub fn act(&mut self, is_link_slow: bool) -> Option<Instant> {
+        let shares = self.local.settings.sharing == Sharing::Always
+            || (self.load.borrow().is_disk_bound() && !is_link_slow);
         let next_overdue = self.read_overdue();
         if !shares && self.load.borrow().is_reading_cheap() {
             self.preload();

@@ -17,6 +17,7 @@ mod recent;
 mod scheduler;
 pub mod serve;
 mod shelf;
+mod thrift;
 mod voters;
 
 use std::sync::Arc;

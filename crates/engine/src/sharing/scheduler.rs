@@ -23,8 +23,9 @@ use super::{
     agenda::{Agenda, Pass, Rank},
     need::Outcome,
     recent::Recent,
+    thrift::Thrift,
 };
-use crate::local::LocalNode;
+use crate::local::{LocalNode, Sharing};
 
 /// How many cold bricks a run remembers.
 const COLD_BRICKS: u64 = 4096;
@@ -53,6 +54,7 @@ pub struct Scheduler {
     state: Arc<Mutex<State>>,
     /// The hashes of the bricks that were not in the page cache.
     cold: Arc<Mutex<Recent<Digest, ()>>>,
+    pub(super) thrift: Thrift,
 }
 
 #[derive(Default)]
@@ -64,7 +66,13 @@ struct State {
 impl Scheduler {
     pub fn new(local: &LocalNode, stage: StageId) -> Self {
         let (cold, runtime) = (Arc::new(Recent::new(COLD_BRICKS).into()), Handle::current());
-        Self { local: local.clone(), stage, runtime, state: Arc::default(), cold }
+        let thrift = Thrift::new(&local.platform.disk_meter, local.workers().cores());
+        Self { local: local.clone(), stage, runtime, state: Arc::default(), cold, thrift }
+    }
+
+    /// Whether the disks may be worth sparing.
+    pub(super) fn pays(&self) -> bool {
+        self.local.settings.sharing == Sharing::Always || !self.thrift.is_disk_fast()
     }
 
     /// Whether a brick was out of the page cache when the run first came to it. A voter that has
@@ -85,7 +93,8 @@ impl Scheduler {
         let events = state.events.as_ref().and_then(|it| it.upgrade()).unwrap_or_else(|| {
             let (events, received) = mpsc::unbounded_channel();
             let reports = Reports { events: events.downgrade(), reads: Arc::default() };
-            let keeping = keep(Agenda::new(&self.local, self.stage.job, reports), received);
+            let keeping =
+                keep(self.clone(), Agenda::new(&self.local, self.stage.job, reports), received);
             let counted = self.local.shared_reading.runs.clone();
             self.runtime.spawn(keeping.map(|()| drop(counted)));
             events
@@ -104,11 +113,19 @@ impl Scheduler {
     }
 }
 
-async fn keep(mut agenda: Agenda, mut received: mpsc::UnboundedReceiver<(Rank, Event)>) {
+async fn keep(
+    scheduler: Scheduler,
+    mut agenda: Agenda,
+    mut received: mpsc::UnboundedReceiver<(Rank, Event)>,
+) {
     let (mut load, mut events) = (agenda.load(), Vec::new());
     loop {
         load.mark_unchanged();
-        let overdue = OptionFuture::from(agenda.act().map(sleep_until));
+        if !scheduler.pays() {
+            agenda.dismiss();
+        }
+        let overdue =
+            OptionFuture::from(agenda.act(scheduler.thrift.is_link_slow()).map(sleep_until));
         tokio::select! {
             biased;
             count = received.recv_many(&mut events, usize::MAX) => if count == 0 { return },

@@ -48,8 +48,14 @@ impl Voters {
         self.local.settings.sharing == Sharing::Always || self.scheduler.was_cold(brick)
     }
 
+    /// Whether sharing is worth its cost just now.
+    pub fn pays(&self) -> bool {
+        self.scheduler.pays()
+    }
+
     /// Streams the stored forms of these tiles, with their numbers, and says how much memory that
     /// will take once the stream is polled. They are unchecked, and any that could not be had are empty.
+    /// The stream ends early if sharing ceases to [pay](Self::pays).
     pub fn stream(
         self: Arc<Self>,
         (brick, hash): (&Brick, Digest),
@@ -107,7 +113,10 @@ impl Voters {
     }
 
     pub(super) async fn take(&self, reader: NodeId, name: StretchName) -> Option<Vec<Bytes>> {
-        self.ask(reader, TakeStretch { name }).await?
+        let mut take = self.scheduler.thrift.begin_take();
+        let tiles = self.ask(reader, TakeStretch { name }).await??;
+        take.bytes = tiles.iter().map(|tile| tile.len() as u64).sum();
+        Some(tiles)
     }
 
     fn peer(&self, id: NodeId) -> Option<&Peer> {

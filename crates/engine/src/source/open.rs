@@ -7,7 +7,7 @@ mod loaded;
 mod relayed;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     iter::repeat,
     mem,
     sync::Arc,
@@ -44,6 +44,8 @@ pub struct OpenBrick {
     /// are `arriving`.
     own: Option<Brick>,
     arriving: BoxStream<'static, Vec<(u64, Bytes)>>,
+    /// The positions of the tiles that shared reading has yet to bring.
+    unshared: VecDeque<Vec<u64>>,
     /// The most memory that shared reading holds for it.
     shared_bytes: u64,
     /// The unread tiles of the latest run, by number.
@@ -91,6 +93,7 @@ impl OpenBrick {
             contents,
             own,
             arriving,
+            unshared: VecDeque::new(),
             shared_bytes: 0,
             arrived,
             awaited,
@@ -216,7 +219,10 @@ impl TileSource for OpenBrick {
             self.arriving = self.stream_stretches(positions);
             return;
         }
+        self.source.voters.take_if(|voters| !voters.pays());
         if let (Some(own), Some(voters)) = (&self.own, self.source.voters.clone()) {
+            self.unshared = positions.collect();
+            let positions = self.unshared.iter().cloned();
             (self.arriving, self.shared_bytes) = voters.stream((own, self.entry.hash), positions);
             return;
         }
@@ -248,8 +254,12 @@ impl TileSource for OpenBrick {
             match self.awaited {
                 Awaited::InRun(number) if !self.arrived.contains_key(&number) => {
                     match ready!(self.arriving.poll_next_unpin(context)) {
-                        Some(run) => self.arrived.extend(run),
-                        None if self.own.is_some() => {
+                        Some(run) => {
+                            self.unshared.drain(..run.len().min(self.unshared.len()));
+                            self.arrived.extend(run);
+                        }
+                        None if let Some(own) = &mut self.own => {
+                            own.read_ahead(self.unshared.drain(..));
                             (self.source.voters, self.awaited) = (None, Awaited::Nothing);
                         }
                         None => self.fetch_alone(number),

@@ -29,7 +29,7 @@ impl LoadedBrick {
 impl OpenBrick {
     /// Whether all its tiles come straight from this node's disk.
     pub fn is_read_alone(&self) -> bool {
-        self.own.is_some() && self.source.voters.is_none()
+        self.own.is_some() && !self.source.voters.as_ref().is_some_and(|voters| voters.pays())
     }
 
     /// The most memory that the stored tiles of some cells take.
@@ -46,13 +46,14 @@ impl OpenBrick {
     pub async fn load(mut self, cells: &Region, time_axis: usize) -> Result<Arc<LoadedBrick>> {
         let positions =
             Vec::from_iter(self.contents.tiling.touching(cells).points_along(time_axis));
-        let is_read_alone = self.is_read_alone();
-        let tiles = if let Some(own) = self.own.take_if(|_| is_read_alone) {
-            read_all(&self.source, own, positions).await?
-        } else {
-            self.read_ahead(&mut positions.into_iter());
-            self.arriving.concat().await
-        };
+        let mut tiles = Vec::new();
+        if !self.is_read_alone() {
+            self.read_ahead(&mut positions.iter().cloned());
+            tiles = self.arriving.concat().await;
+        }
+        if let Some(own) = self.own.take_if(|_| tiles.len() < positions.len()) {
+            tiles.extend(read_all(&self.source, own, positions[tiles.len()..].into()).await?);
+        }
         self.source.account.add(Counter::BricksLoaded, 1);
         let Self { entry, contents, .. } = self;
         Ok(Arc::new(LoadedBrick { entry, contents, tiles: tiles.into_iter().collect() }))
