@@ -8,6 +8,7 @@
 from ._blocks import Parts, histogram
 from ._elementwise import hypot, where
 from ._explain import Explanation
+from ._functions.apply import apply_ufunc
 from ._lines import Fit, polyval
 from ._moving import concat
 from ._reductions import GroupBy
@@ -69,6 +70,7 @@ __all__ = [
     "Unavailable",
     "Unsupported",
     "Weighted",
+    "apply_ufunc",
     "concat",
     "connect",
     "histogram",

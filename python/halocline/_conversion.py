@@ -15,7 +15,7 @@ MOST_BYTES = 1 << 30
 BY_POSITION = {"apply_ufunc", "dot", "cov", "corr", "cross"}
 #: What does the work of some of its calls on the cluster.
 ON_THE_CLUSTER = {
-    "apply_ufunc": "call NumPy's and gsw's functions on it directly",
+    "apply_ufunc": "use halocline.apply_ufunc",
     "where": "use halocline.where",
     "dot": "use (x * y).sum(dim)",
     "cov": "average the product of the anomalies",

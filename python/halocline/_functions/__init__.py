@@ -8,8 +8,10 @@ versions in `library` are written in the same subset of Python.
 | Layer | Modules |
 |---|---|
 | The program | `code`, `emit`, `ops`, `tidy`, `program` |
-| Values | `kinds`, `numbers`, `arrays`, `shapes`, `indexing`, `lists`, `values`, `merging` |
-| Python | `source`, `liveness`, `frames`, `statements`, `expressions`, `operators`, `calls` |
-| What can be called | `versions`, `primitives`, `library` |
+| Numbers and arrays | `kinds`, `numbers`, `arrays`, `shapes`, `indexing` |
+| Other values | `values`, `lists`, `sequences`, `merging` |
+| Source | `source`, `liveness`, `frames` |
+| Python | `statements`, `expressions`, `operators`, `members` |
+| Calls | `calls`, `decorated`, `versions`, `primitives`, `library` |
 | The entry | `translation`, `apply` |
 """

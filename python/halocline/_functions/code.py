@@ -1,4 +1,4 @@
-"""A program while it is being written. `docs/programs.md` defines each operation and statement."""
+"""A program while it is being written. `docs/operations/programs.md` defines its parts."""
 
 from __future__ import annotations
 

@@ -21,6 +21,9 @@ from .program import Port, as_json
 from .tidy import tidied
 from .values import Value
 
+#: What joins the name of an excluded dimension to that of its array.
+OF = " of "
+
 
 @dataclass(frozen=True)
 class Input:
@@ -131,7 +134,7 @@ class _Writing:
                 for port, kind, result in zip(outputs, types, results, strict=True):
                     shape = tuple(self._lengths[self._dims[it]] for it in port.dims)
                     _store(View.whole(kind, shape, port.buffer), result)
-        if unknown := [dim for dim, size in self._new.items() if size is None]:
+        if unknown := [dim.partition(OF)[0] for dim, size in self._new.items() if size is None]:
             emit.refuse(
                 f"the length of the new dimension {unknown[0]} is not known before the job",
                 f'Pass output_sizes={{"{unknown[0]}": ...}}',

@@ -76,9 +76,10 @@ def _by_object(modules: tuple[str, ...]) -> dict[object, tuple[str, Any]]:
 
 def find(function: object) -> tuple[str, Any] | None:
     """The name of a function that has a version, and that version."""
-    modules = tuple(it for it in _modules() if it in sys.modules)
+    modules = tuple(it for it in _modules() if sys.modules.get(it))
+    found = _by_object(modules)
     try:
-        return _by_object(modules).get(function)
+        return found.get(function)
     except TypeError:
         return None
 
