@@ -141,6 +141,27 @@ loop, which [an earlier try](wide.md#what-failed) did not. Two alternating runs,
 | cummax | 2.2, 1.9 | 7.7, 6.2 |
 | ffill | 4.6, 3.4 | 11.6, 8.4 |
 
+## The main job's sum, and machines without AVX-512
+
+The main job has one step in each chunk, so its sum went through the stack of totals for every row: a fold, a fill and a descent, each a loop over float64 in memory. It took longer than
+decoding and encoding together. Rented machines often have only AVX2, and those are the ones that a job waits for. On AMD the compiler's masked stores made both a sum and a fill slower there than with no AVX2 at all.
+
+Eight rows of whole chunks are now one sweep, with their subtree in registers, and it is written once for both instruction sets. GB/s from `--example kernels`, as the best of four runs in turn on an AMD EPYC:
+
+| | AVX2 before | After | AVX-512 before | After |
+|---|---|---|---|---|
+| cumsum, chunks of 1 | 3.5 | 7.9 | 7.3 | 13.5 |
+| Its totals alone | 11.9 | 22.9 | 14.5 | 32.3 |
+| cumsum, chunks of 4 | 4.6 | 8.4 | 13.5 | 13.9 |
+| cumsum, chunks of 32 | 5.1 | 11.8 | 18.8 | **16.2** |
+| ffill | 8.7 | 35.7 | 40.8 | **34.4** |
+
+The two losses cost 9 and 5 ms a GB, where the gains save 60 to 160. The fill also fell from 18.9 to 11.6 with no AVX2.
+
+- Loading each row just before its sum gave only 9.1 for chunks of 1, and lost on chunks of 4. Rows are whole pages apart, so each load seemed to depend on the store before it. All eight are now loaded first.
+- Giving half the additions to the multipliers, and compiling the case that keeps gaps by itself, did not win back the loss on long chunks.
+- Eight rows of one chunk halved AVX2's speed, since it takes half a cache line at a time and the rows share one set.
+
 ## Hashing
 
 `twox-hash` stops at AVX2, and `xxhash-rust` picks its width at compile time. A scan hashes each

@@ -65,10 +65,16 @@ pub(crate) trait Rule: Copy + Send + Sync + 'static {
         total
     }
 
-    /// Does all those steps for some rows of one chunk, if the rule has a faster way on this CPU.
+    /// Does all those steps for a block, if the rule has a faster way on this CPU.
     #[inline(always)]
     fn all_steps(self, _: Block<Self>) -> bool {
         false
+    }
+
+    /// The rows of a block of several chunks, if [`Self::all_steps`] takes those. It is a power of two.
+    #[inline(always)]
+    fn subtree_rows(self) -> u64 {
+        1
     }
 }
 
@@ -78,6 +84,8 @@ pub(crate) struct Block<'a, R: Rule> {
     pub input: &'a [R::Input],
     pub output: Option<&'a mut [R::Output]>,
     pub rows: usize,
+    /// If above 1, the rows are a whole subtree of this many chunks, whose total replaces the local one.
+    pub chunks: usize,
     pub pitch: usize,
     pub reverse: bool,
     pub locals: &'a mut [R::Total],
@@ -151,8 +159,13 @@ impl<I: Float, O: Float> Rule for FloatSum<I, O> {
     #[cfg(target_arch = "x86_64")]
     #[inline(always)]
     fn all_steps(self, block: Block<Self>) -> bool {
-        let avx512 = crate::simd::Avx512::get().filter(|_| !Self::NARROWS);
-        avx512.map(|it| x86::sum(it, self.gap.into(), self.keep_gaps, block)).is_some()
+        !Self::NARROWS && x86::sum(self, block)
+    }
+
+    #[cfg(target_arch = "x86_64")]
+    #[inline(always)]
+    fn subtree_rows(self) -> u64 {
+        if !Self::NARROWS && crate::simd::Avx2::get().is_some() { x86::TREE_ROWS as u64 } else { 1 }
     }
 }
 
@@ -293,7 +306,9 @@ impl<F: Float> Rule for Fill<F> {
 
     #[inline(always)]
     fn combine(earlier: F, later: F) -> F {
-        if later.is_missing() { earlier } else { later }
+        // Without this choice, the next would become a masked store, which is slow with AVX2.
+        let held = earlier.canonical();
+        if later.is_missing() { held } else { later }
     }
 
     #[inline(always)]

@@ -56,6 +56,15 @@ impl Cursor {
         *self = Self { levels, ..Self::new(step, self.chunk_len) };
     }
 
+    /// How many chunks to take at once: a whole subtree of so many rows if one starts here and is
+    /// within the rows that are `left`, and otherwise one.
+    #[inline(always)]
+    fn subtree(&self, rows: u64, left: u64) -> u64 {
+        let fits =
+            rows <= left && self.step.is_multiple_of(rows) && self.chunk_len.is_power_of_two();
+        if fits { (rows >> self.chunk_len.ilog2()).max(1) } else { 1 }
+    }
+
     /// The open chunk's slot.
     #[inline(always)]
     pub fn top(&self) -> usize {
@@ -87,6 +96,7 @@ impl<R: Rule> Rows<'_, R> {
     fn block<'a>(
         &'a mut self,
         places: Range<usize>,
+        chunks: usize,
         locals: &'a mut [R::Total],
         carries: &'a [R::Total],
     ) -> Block<'a, R> {
@@ -94,7 +104,16 @@ impl<R: Rule> Rows<'_, R> {
         let cells = first.min(last)..first.max(last) + locals.len();
         let Self { input, pitch, reverse, .. } = *self;
         let output = self.output.as_deref_mut().map(|output| &mut output[cells.clone()]);
-        Block { input: &input[cells], output, rows: places.len(), pitch, reverse, locals, carries }
+        Block {
+            input: &input[cells],
+            output,
+            rows: places.len(),
+            chunks,
+            pitch,
+            reverse,
+            locals,
+            carries,
+        }
     }
 }
 
@@ -120,7 +139,9 @@ impl<R: Rule> Strip<'_, R> {
     pub fn scan(&mut self, rule: R, at: &mut Cursor, mut rows: Rows<R>) -> Result<(), Misfit> {
         let (mut done, prepared) = (0, &mut None);
         while done < rows.count {
-            let chunk_end = (at.chunk + 1) * at.chunk_len;
+            let most = if self.width < NARROW { 1 } else { rule.subtree_rows() };
+            let chunks = at.subtree(most, (rows.count - done) as u64);
+            let chunk_end = (at.chunk + chunks) * at.chunk_len;
             let count = (chunk_end - at.step).min((rows.count - done) as u64) as usize;
             if rows.output.is_some() && !R::ASSOCIATIVE {
                 self.descend(at);
@@ -133,13 +154,19 @@ impl<R: Rule> Strip<'_, R> {
                 series::scan(rule, totals, &mut rows, done..done + count, at.step)?;
             } else if self.width < NARROW {
                 down_columns(rule, locals, carries, &mut rows, steps)?;
-            } else if !rule.all_steps(rows.block(done..done + count, locals, carries)) {
+            } else if !rule.all_steps(rows.block(
+                done..done + count,
+                chunks as usize,
+                locals,
+                carries,
+            )) {
                 let prepared = &mut prepared.get_or_insert_with(|| Prepared(Zeroable::zeroed())).0;
                 along_rows(rule, locals, carries, prepared, &mut rows, steps)?;
             }
             done += count;
             at.step += count as u64;
             if at.step == chunk_end && !R::ASSOCIATIVE {
+                at.chunk += chunks - 1;
                 self.close_chunk(at);
             }
         }
