@@ -117,6 +117,19 @@ pub struct HeldSet {
     pub shards: Vec<(ShardId, Digest)>,
     /// The stored size of each of those shards, in the same order.
     pub sizes: Vec<u64>,
+    /// While this node fills it, the jobs whose drafts rest on this node's receipts.
+    pub drafts: BTreeSet<JobId>,
+}
+
+impl HeldSet {
+    /// The shards that the catalog counts on this node to have. It must be told if one is lost.
+    pub fn counted(&self) -> impl DoubleEndedIterator<Item = (ShardId, Digest)> {
+        let is_settled = self.replica_state == ReplicaState::Settled;
+        self.shards
+            .iter()
+            .copied()
+            .filter(move |it| is_settled || self.drafts.contains(&it.0.stage.job))
+    }
 }
 
 /// The state of one replica in a replica set.

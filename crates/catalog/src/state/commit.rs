@@ -39,7 +39,7 @@ impl State {
             Outcome::Fail { error, unfinished } => {
                 self.end(id, JobState::Failed { error, unfinished }, wall_ms);
             }
-            Outcome::Commit { shards, stripes, paces, .. } => {
+            Outcome::Commit { shards, stripes, paces, unable } => {
                 match self.check_commit(id, &shards, &stripes) {
                     Err(refusal) => self.fail(id, refusal, wall_ms),
                     Ok(()) => {
@@ -48,7 +48,7 @@ impl State {
                         if !stale.is_empty() || self.would_strand_a_drain(&shards, &stripes) {
                             return Ok(Verdict::Stale(stale));
                         }
-                        self.commit(id, &shards, stripes, wall_ms);
+                        self.commit(id, &shards, stripes, unable, wall_ms);
                         self.note_paces(&paces);
                     }
                 }
@@ -69,14 +69,7 @@ impl State {
         if !is_due {
             return false;
         }
-        let members = Vec::from_iter(self.active_nodes().map(|(id, node)| Member {
-            peer: self.peer(id),
-            alive: !silent.contains(&id),
-            draining: self.draining.contains(&id),
-            reserved: self.is_reserved(id),
-            sanction: self.suspicion(id).map(|it| it.sanction),
-            rack: node.info.rack.clone(),
-        }));
+        let members = self.roster(silent);
         let of_copies = Custody::of_copies(&members, self.copies as usize, unable);
         let of_stripes = Custody::of_stripes(&members, self.copies as usize);
         let copies = shards.values().map(|shard| (&of_copies, nodes_of([shard])));
@@ -84,6 +77,18 @@ impl State {
             |it: &Stripe| (&of_stripes, nodes_of(it.shards().map(|index| &shards[&index])));
         let mut groups = copies.chain(stripes.iter().map(places));
         groups.any(|(custody, nodes)| nodes.len() > custody.select(nodes).len())
+    }
+
+    /// The members, as [`Custody`] judges them.
+    pub(super) fn roster(&self, silent: &BTreeSet<NodeId>) -> Vec<Member> {
+        Vec::from_iter(self.active_nodes().map(|(id, node)| Member {
+            peer: self.peer(id),
+            alive: !silent.contains(&id),
+            draining: self.draining.contains(&id),
+            reserved: self.is_reserved(id),
+            sanction: self.suspicion(id).map(|it| it.sanction),
+            rack: node.info.rack.clone(),
+        }))
     }
 
     /// Repeats the checks of admission. The name may have another owner or version by now, and the
@@ -158,6 +163,7 @@ impl State {
         id: JobId,
         shards: &BTreeMap<u32, FinishedShard>,
         stripes: Vec<Stripe>,
+        unable: BTreeSet<NodeId>,
         wall_ms: u64,
     ) {
         let submission = &self.jobs[&id].submission;
@@ -220,7 +226,7 @@ impl State {
         match (&job.submission.revival, job.submission.batch) {
             (Some(revival), _) => self.revive(&version, entry, revival),
             (_, Some(batch)) => {
-                self.keep_draft(batch, &version, entry, overlap.map_or(0, |it| it.1))
+                self.keep_draft(batch, &version, entry, overlap.map_or(0, |it| it.1), unable)
             }
             _ => {
                 self.publish(&version, entry, expires_ms);

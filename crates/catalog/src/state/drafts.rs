@@ -19,7 +19,7 @@ use super::{
     names::{Entry, Name},
     room::Reservation,
 };
-use crate::{JobState, ReplicaSetId, ReplicaState, Submission, User, Version, timeouts};
+use crate::{Custody, JobState, ReplicaSetId, ReplicaState, Submission, User, Version, timeouts};
 
 /// What a draft's commit has left for its publication to do.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,7 +37,11 @@ pub(super) struct Draft {
     /// The room that its job was promised.
     reservation: Reservation,
     /// The members of its sets that were still filling when it reached them, and their incarnations.
+    /// Their receipts stand until they restart, report damage or leave.
     early: BTreeMap<ReplicaSetId, BTreeMap<NodeId, u64>>,
+    /// The nodes that could not take some copy of it. See [`Custody`].
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    unable: BTreeSet<NodeId>,
     /// See [`Submission::newest_read`].
     sources: BTreeMap<String, u64>,
 }
@@ -76,6 +80,7 @@ impl State {
         version: &Version,
         entry: Entry,
         shared: u64,
+        unable: BTreeSet<NodeId>,
     ) {
         let job = &self.jobs[&version.cells.job].submission;
         let (output, Deadline { expires_ms, is_asked }) =
@@ -101,6 +106,7 @@ impl State {
             is_ttl_asked: is_asked,
             reservation,
             early,
+            unable,
             sources,
         };
         self.amend(&version.name, |name| name.draft = Some(Box::new(draft)));
@@ -115,6 +121,31 @@ impl State {
         sets.map(filling).filter(|(_, nodes)| !nodes.is_empty()).collect()
     }
 
+    /// For each set that a node is filling, the jobs whose drafts count on its copies there.
+    pub(super) fn early_receipts(&self, node: NodeId) -> BTreeMap<ReplicaSetId, BTreeSet<JobId>> {
+        let mut receipts = BTreeMap::<_, BTreeSet<_>>::new();
+        for (_, name) in self.drafts(|it| !it.early.is_empty()) {
+            let (Some(draft), Some((_, entry))) = (&name.draft, name.current()) else { continue };
+            for &set in draft.early.keys().filter(|&&set| self.has_receipt(draft, set, node)) {
+                receipts.entry(set).or_default().insert(entry.cells.job);
+            }
+        }
+        receipts
+    }
+
+    fn has_receipt(&self, draft: &Draft, set: ReplicaSetId, node: NodeId) -> bool {
+        let receipt = draft.early.get(&set).and_then(|it| it.get(&node).copied());
+        receipt.is_some() && receipt == self.incarnation(node)
+    }
+
+    /// No draft counts on a node's copies in a set from now on, until it has vouched for them all.
+    pub(super) fn void_early_receipts(&mut self, set: ReplicaSetId, node: NodeId) {
+        let drafts = self.drafts(|it| self.rules >= 5 && self.has_receipt(it, set, node));
+        for name in Vec::from_iter(drafts.map(|(name, _)| name.clone())) {
+            self.amend(&name, |name| name.draft.as_mut()?.early.get_mut(&set)?.remove(&node));
+        }
+    }
+
     /// The nodes on which [the check of their copies](Self::check_draft_copies) may count.
     pub fn holders_of_drafts(&self, drafts: &[String]) -> BTreeSet<NodeId> {
         let versions = drafts.iter().filter_map(|name| Some(self.current(name)?.1.cells));
@@ -123,23 +154,28 @@ impl State {
         sets.iter().flat_map(|id| self.sets[id].members()).collect()
     }
 
-    /// Refuses a [checked](Self::check_draft) draft that lacks a copy. Its own commit may be hours old.
+    /// Refuses a [checked](Self::check_draft) draft whose copies could not be committed now. Its own commit
+    /// may be hours old.
     pub(super) fn check_draft_copies(&self, name: &str, silent: &BTreeSet<NodeId>) -> Result<()> {
-        let Draft { output, early, .. } = self.names[name].draft.as_deref().expect("it is a draft");
+        let draft = self.names[name].draft.as_deref().expect("it is a draft");
+        let custody = Custody::of_copies(&self.roster(silent), self.copies as usize, &draft.unable);
         let is_whole = |id: ReplicaSetId| {
             let set = &self.sets[&id];
-            let has_copy = |node: &NodeId| {
-                let receipt = early.get(&id).and_then(|it| it.get(node).copied());
-                set.replicas[node] == ReplicaState::Settled
-                    || receipt.is_some() && receipt == self.incarnation(*node)
+            let holders = set.members().filter(|&node| {
+                set.replicas[&node] == ReplicaState::Settled || self.has_receipt(draft, id, node)
+            });
+            let copies = match self.rules {
+                5.. => custody.select(holders).len(),
+                _ => holders.filter(|it| !silent.contains(it)).count(),
             };
-            let copies = set.members().filter(|it| !silent.contains(it)).filter(has_copy);
-            copies.count() >= set.size(self.copies) as usize
+            copies >= set.size(self.copies) as usize
         };
+        let shards = self.versions[&self.entry(name, None)?.cells].shards.iter();
         ensure!(
-            self.versions[&self.entry(name, None)?.cells].shards.iter().all(|it| is_whole(it.set)),
+            BTreeSet::from_iter(shards.map(|it| it.set)).into_iter().all(is_whole),
             Conflict,
-            "a node that held {output:?} was lost while the dataset was being written; write it again"
+            "a copy of {:?} was lost while the dataset was being written; write it again",
+            draft.output
         );
         Ok(())
     }

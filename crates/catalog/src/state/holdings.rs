@@ -59,6 +59,7 @@ impl State {
             };
             found.into_iter().map(describe).unzip()
         };
+        let early = std::cell::LazyCell::new(|| self.early_receipts(id));
         let held = |&at: &ReplicaSetId| {
             let set = &self.sets[&at];
             let others = set.sources().filter(|&other| other != id);
@@ -68,6 +69,7 @@ impl State {
             // A node treats such a set as one that is moving to it: it reads it all, and then vouches.
             // A partial list is for reporting losses, which it must still do.
             let is_proving = only.is_none() && set.proving() == Some(id);
+            let is_filling = set.replicas[&id] == ReplicaState::Filling;
             HeldSet {
                 id: at,
                 epoch: set.epoch,
@@ -75,6 +77,7 @@ impl State {
                 safe_copies: self.safe_copies(set, silent),
                 must_read: is_proving || self.must_read(set, id),
                 is_striped: set.is_striped(),
+                drafts: is_filling.then(|| early.get(&at).cloned()).flatten().unwrap_or_default(),
                 others,
                 shards,
                 sizes,

@@ -237,6 +237,9 @@ impl State {
         node: NodeId,
         replica_state: ReplicaState,
     ) {
+        if replica_state == ReplicaState::Filling && !self.sets[&id].has_member(node) {
+            self.void_early_receipts(id, node);
+        }
         let set = self.replica_set_mut(id);
         let joining_bytes = set.replicas.insert(node, replica_state).map_or(set.bytes, |_| 0);
         set.epoch += 1;
@@ -264,6 +267,7 @@ impl State {
         let id = self.shard(shard).map(|shard| shard.set);
         if let Some(id) = id.filter(|id| self.sets[id].has_member(node)) {
             self.set_replica_state(id, node, ReplicaState::Filling);
+            self.void_early_receipts(id, node);
             if self.rules >= 4 {
                 let incarnation = self.nodes[&node].incarnation;
                 self.replica_set_mut(id).damaged.entry(node).or_insert(incarnation);

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use halocline_catalog::{HeldSet, Inquiry, ReplicaSetId, ReplicaState};
+use halocline_catalog::{HeldSet, Inquiry, ReplicaSetId};
 use halocline_core::{Counter, Digest, Result, ShardId};
 use halocline_store::Store;
 use parking_lot::Mutex;
@@ -59,15 +59,15 @@ impl Replicator {
         result
     }
 
-    /// Leaves the shards whose jobs may yet commit. A set that this node has yet to fill needs no report.
+    /// Leaves the shards whose jobs may yet commit.
     async fn report_each(&self, shards: &mut BTreeSet<ShardId>) -> Result<()> {
         while !shards.is_empty() {
             let jobs = shards.iter().map(|shard| shard.stage.job).collect();
             let since = self.local.catalog.directives().borrow().as_ref().map(|it| it.discards);
             let holdings = self.local.catalog.holdings(Inquiry { jobs, since }).await?;
             let mut has_reported = false;
-            for set in holdings.sets.iter().filter(|it| it.replica_state == ReplicaState::Settled) {
-                for &(shard, manifest) in set.shards.iter().filter(|it| shards.contains(&it.0)) {
+            for set in &holdings.sets {
+                for (shard, manifest) in set.counted().filter(|it| shards.contains(&it.0)) {
                     if !self.has_all(shard, manifest).await {
                         self.report_loss(set, shard).await?;
                         has_reported = true;

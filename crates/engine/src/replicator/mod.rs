@@ -25,7 +25,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 pub use copy::Copy;
 use garbage::{DiskListing, Sorted};
-use halocline_catalog::{Directives, Holdings, Inquiry, ReplicaState};
+use halocline_catalog::{Directives, HeldSet, Holdings, Inquiry};
 use halocline_core::{Result, ShardId};
 use losses::Losses;
 use parking_lot::Mutex;
@@ -284,12 +284,8 @@ impl Replicator {
         // catalog ignores a shard that has just gone, so each pass reports until the set is unsettled.
         let is_lacking =
             |shard: &ShardId| state.suspect.contains(shard) || !present.contains(shard);
-        let settled = holdings.sets.iter().filter(|set| set.replica_state == ReplicaState::Settled);
-        let hurt: Vec<_> = settled
-            .filter_map(|set| {
-                Some((set, set.shards.iter().map(|(shard, _)| *shard).rfind(is_lacking)?))
-            })
-            .collect();
+        let lost = |set: &HeldSet| set.counted().map(|(shard, _)| shard).rfind(is_lacking);
+        let hurt = Vec::from_iter(holdings.sets.iter().filter_map(|set| Some((set, lost(set)?))));
         for &(set, shard) in &hurt {
             self.report_loss(set, shard).await?;
         }

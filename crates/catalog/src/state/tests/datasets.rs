@@ -296,6 +296,29 @@ fn a_draft_that_has_lost_a_copy_is_not_published() {
 }
 
 #[test]
+fn a_filling_node_must_report_the_loss_of_a_draft_which_then_counts_no_more() {
+    let mut state = State::with_sea();
+    state.start_node(3, 3);
+    let (whole, node) = (state.draft_whole(1), NodeId(3));
+    let counted = |state: &State| {
+        let sets = state.holdings(node, &<_>::default(), &<_>::default()).sets;
+        Vec::from_iter(sets.iter().flat_map(|it| it.counted()).map(|(shard, _)| shard))
+    };
+    let [shard, _, _] = counted(&state)[..] else { panic!("only the three drafts are counted") };
+    state.run(change::Damaged { node, shard }).unwrap();
+    assert_eq!(counted(&state), []);
+    assert_eq!(kind(state.issue(whole)), Some(ErrorKind::Conflict));
+}
+
+#[test]
+fn a_draft_does_not_rest_on_a_node_that_is_reserved_for_a_stop() {
+    let mut state = State::with_sea();
+    let (whole, stamp) = (state.draft_whole(1), state.roster_stamp);
+    state.run(change::Reserve { nodes: [NodeId(3)].into(), period_ms: HOUR_MS, stamp }).unwrap();
+    assert_eq!(kind(state.issue(whole)), Some(ErrorKind::Conflict));
+}
+
+#[test]
 fn a_draft_goes_with_the_version_whose_cells_it_shares() {
     let mut state = State::with_sea();
     let append = state.draft_append(1, &BOTH);
