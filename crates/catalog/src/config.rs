@@ -30,6 +30,8 @@ pub enum Notice {
     Copied,
     /// It has been put back, to restore the whole cluster from a backup.
     Restored,
+    /// It has another address or machine, and its old machine will never run it again.
+    Moved,
 }
 
 impl Notice {
@@ -38,6 +40,7 @@ impl Notice {
         match self {
             Self::Copied => "copied",
             Self::Restored => "restored",
+            Self::Moved => "moved",
         }
     }
 }
@@ -48,6 +51,10 @@ impl Notice {
 pub struct Config {
     /// The `host:port` at which others reach this node.
     pub advertise: String,
+    /// The machine's id, if it has one that lasts.
+    pub machine: Option<Digest>,
+    /// Whether the whole cluster's folders go together, so that a new address or machine means nothing.
+    pub is_portable: bool,
     /// This node's rack. Nodes in one rack may fail together.
     pub rack: Option<String>,
     /// Nodes to join through. The first of them, or a node with none, may found the cluster.
@@ -82,6 +89,8 @@ impl Config {
     pub fn new(advertise: String, seeds: Vec<String>, admin_token_hash: Digest) -> Self {
         Self {
             advertise,
+            machine: None,
+            is_portable: false,
             rack: None,
             seeds,
             permit: None,

@@ -95,7 +95,8 @@ impl<'a> Reading<'a> {
             _ => None,
         };
         let generation = self.identity.as_ref().map(|it| it.standing.generation);
-        (self.era(), generation, seal, self.progress(), self.hold().is_some())
+        let tenure = self.identity.as_ref().map(|it| it.tenure);
+        (self.era(), generation, seal, self.progress(), tenure, self.hold().is_some())
     }
 
     /// Whether no other node has its log, so that it cannot catch up.

@@ -38,6 +38,7 @@ mod node;
 mod raft;
 mod relay;
 mod state;
+mod tenure;
 #[cfg(test)]
 mod tests;
 mod timeouts;

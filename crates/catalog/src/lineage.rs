@@ -90,6 +90,9 @@ pub(crate) enum Hold {
     /// It has given up its provisional branches for a catalog that is in use. It drops them when it
     /// next starts, so that nothing of them stays in its memory, and then joins that catalog.
     Abandoned,
+    /// It has started at another address or on another machine, so it may be a clone, and waits as a
+    /// copy does. This is never stored, but found again at each start, so moving back ends it.
+    Moved,
 }
 
 /// Where a node stands. It is on the node's disk before the node acts on it.
@@ -174,7 +177,7 @@ impl Standing {
                 later.iter().any(|branch| branch.id == id)
             }
             Some(Hold::Abandoned) => self.provisional == 0 && self.is_outranked_by(other),
-            Some(Hold::Copied | Hold::Restored | Hold::Sealed { .. }) => false,
+            Some(Hold::Copied | Hold::Moved | Hold::Restored | Hold::Sealed { .. }) => false,
         };
         is_invited && !later.is_empty() && loses_nothing
     }

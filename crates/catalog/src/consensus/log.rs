@@ -30,6 +30,7 @@ use crate::{
     codec::{decode, encode},
     format,
     raft::{Entry, Position, Types, Vote},
+    tenure::Tenures,
 };
 
 const QUEUED_WRITES: usize = 256;
@@ -51,14 +52,21 @@ pub(super) struct Contents {
     pub purged: Option<Position>,
     /// Each entry, with its size when encoded.
     pub entries: BTreeMap<u64, (Entry, usize)>,
+    tenures: Tenures,
 }
 
 impl Contents {
     pub fn apply(&mut self, record: Record, size: usize) {
         match record {
             Record::Vote(vote) => self.vote = Some(vote),
-            Record::Entry(entry) => drop(self.entries.insert(entry.log_id.index, (entry, size))),
-            Record::TruncateAfter(last) => drop(self.entries.split_off(&last.next_index())),
+            Record::Entry(entry) => {
+                self.tenures.note_entry(&entry);
+                self.entries.insert(entry.log_id.index, (entry, size));
+            }
+            Record::TruncateAfter(last) => {
+                self.tenures.truncate(last.next_index());
+                self.entries.split_off(&last.next_index());
+            }
             Record::Purge(last) => {
                 self.entries = self.entries.split_off(&(last.index + 1));
                 self.purged = Some(last);
@@ -117,6 +125,10 @@ impl Log {
             tokio::spawn(write(file, queue, workers.clone(), mark.clone(), low_on_space.clone()));
         let (contents, written_bytes) = (Arc::new(Mutex::new(contents)), Arc::new(bytes.into()));
         Ok((Self { contents, writes, written_bytes, low_on_space, mark, workers }, writer))
+    }
+
+    pub fn tenures(&self) -> Tenures {
+        self.contents.lock().tenures.clone()
     }
 
     pub fn vote(&self) -> Option<Vote> {

@@ -23,6 +23,7 @@ use crate::{
     lineage::Hold,
     link::Link,
     raft::Position,
+    tenure::Tenure,
     timeouts,
     wire::{Leader, Message, Refusal, Report, recovery::Rebuild},
 };
@@ -129,7 +130,12 @@ impl Seat {
     /// Answers a voter's message, and first starts a Raft here if none is running. A node with no
     /// log must catch up like any restarted voter, since its disk may have been rolled back to
     /// before it had one.
-    pub async fn handle(&self, from: Peer, message: Message) -> Result<Bytes, Refusal> {
+    pub async fn handle(
+        &self,
+        from: Peer,
+        tenures: [Tenure; 2],
+        message: Message,
+    ) -> Result<Bytes, Refusal> {
         if message.generation().is_some_and(|theirs| theirs < self.link.generation()) {
             return Err(Refusal::retry("the catalog has been recovered since"));
         }
@@ -137,10 +143,9 @@ impl Seat {
             self.link.follow(Leader { term: append.vote.leader_id.term, peer: from.clone() });
         }
         let voter = timeout(timeouts::VOTER_MESSAGE, self.take()).await;
-        voter
-            .map_err(|_| Refusal::retry("this node's log is not open"))?
-            .handle(from, message)
-            .await
+        let voter = voter.map_err(|_| Refusal::retry("this node's log is not open"))?;
+        self.link.check_tenures(from.id, tenures).map_err(Refusal::retry)?;
+        voter.handle(from, message).await
     }
 
     /// Gives up the seat, because the leader says that this node was neither a voter nor a learner
@@ -194,10 +199,16 @@ impl Seat {
                 never = voter.audit_periodically() => match never {},
             }
         };
+        // Another folder has voted in this one's name meanwhile, so it must catch up afresh.
+        let superseded = async {
+            self.link.released().await;
+            self.link.wait_for_standing(|own| own.hold == Some(Hold::Copied)).await
+        };
         let ending = select! {
             biased;
             () = self.link.generation_after(voter.opened_in) => Ok(Ending::Reopen),
             _ = self.link.wait_for_standing(|own| own.seal() != seal) => Ok(Ending::Reopen),
+            _ = superseded => Ok(Ending::Reopen),
             () = self.rebuilt.notified() => Ok(Ending::Reopen),
             () = self.link.outvoted.notified() => Ok(Ending::SetAside),
             _ = wanted.wait_for(|wanted| !wanted) => Ok(Ending::Erase),

@@ -135,6 +135,8 @@ impl Voter {
         let generation = voted_in(&log).or(logged_in).unwrap_or(link.generation());
         link.hear_generation(generation);
         let opened_in = link.generation();
+        log.tenures().note_snapshot(&machine.metadata().state);
+        *link.tenures.lock() = log.tenures();
         let gate = Arc::new(Gate::default());
         let hearing = Arc::new(Hearing::default());
         let connector =
@@ -321,7 +323,9 @@ impl Voter {
         ensure!(hash == part.hash, Corrupt, "the snapshot was damaged on its way");
         let install =
             self.raft.install_full_snapshot(part.vote, Snapshot { meta: part.meta, snapshot });
-        install.await.map(Some).map_err(stopped)
+        let response = install.await.map_err(stopped)?;
+        self.log.tenures().note_snapshot(&self.metadata().state);
+        Ok(Some(response))
     }
 
     /// Takes snapshots and restores the log's reserve, until Raft stops.

@@ -6,12 +6,14 @@ use halocline_core::{NodeId, Result};
 use halocline_platform::{Disk, Platform};
 use serde::{Deserialize, Serialize};
 
+use super::home::{Home, hold_elsewhere};
 use crate::{
-    Notice,
+    Config, Notice,
     config::Cluster,
     files,
     lineage::{Hold, Standing},
     raft::{Leap, Position},
+    tenure::Tenure,
 };
 
 pub(crate) const IDENTITY: &str = "identity";
@@ -25,6 +27,11 @@ pub(crate) struct Identity {
     pub cluster: Option<Cluster>,
     #[serde(default)]
     pub standing: Standing,
+    /// Releases before 0.6.0 recorded none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub home: Option<Home>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenure: Tenure,
 }
 
 impl Identity {
@@ -69,7 +76,8 @@ pub fn is_sealed(read: impl FnOnce(&str) -> io::Result<Vec<u8>>) -> bool {
 }
 
 /// Reads both files. A folder that has none gets a new identity.
-pub(super) async fn load(platform: &Platform, format: u32) -> Result<(Identity, Memory)> {
+pub(super) async fn load(platform: &Platform, config: &Config) -> Result<(Identity, Memory)> {
+    let (format, config) = (config.format_mark.catalog_format(), config.clone());
     // The id zero is reserved for Raft votes that are cast for no node.
     let (disk, fresh) = (platform.disk.clone(), NodeId(platform.host.random().max(1)));
     let load = move || {
@@ -82,7 +90,8 @@ pub(super) async fn load(platform: &Platform, format: u32) -> Result<(Identity, 
                 ["log", "snapshot", MEMORY]
                     .into_iter()
                     .try_for_each(|name| files::set_aside(&*disk, name))?;
-                let new = Identity { node: fresh, cluster: None, standing: Standing::default() };
+                let (cluster, standing, home, tenure) = <_>::default();
+                let new = Identity { node: fresh, cluster, standing, home, tenure };
                 let identity = found.unwrap_or(new);
                 files::save(&*disk, IDENTITY, format, &identity)?;
                 identity
@@ -101,6 +110,7 @@ pub(super) async fn load(platform: &Platform, format: u32) -> Result<(Identity, 
             files::save(&*disk, IDENTITY, format, &identity)?;
         }
         take_notices(&*disk, format, &mut identity)?;
+        settle(&*disk, format, &config, &mut identity)?;
         if format < crate::FORMAT {
             keep_spare(&*disk);
         }
@@ -127,7 +137,32 @@ fn drop_abandoned_branches(
     Ok(())
 }
 
-/// Moves what the [`Notice`]s in the folder say into the identity.
+/// Holds a folder that has left its [`Home`], unless the operator says that it has moved.
+fn settle(disk: &dyn Disk, format: u32, config: &Config, identity: &mut Identity) -> Result<()> {
+    let (notice, home) = (Notice::Moved.file(), Some(Home::of(config)));
+    let has_notice = disk.list("")?.iter().any(|name| name == notice);
+    let has_left = identity.cluster.is_some()
+        && identity.home.as_ref().is_some_and(|it| it.is_left_by(config));
+    if has_left && !has_notice {
+        identity.standing.hold = Some(hold_elsewhere(identity.standing.hold));
+    }
+    if identity.home != home && identity.standing.hold != Some(Hold::Moved) {
+        identity.home = home;
+        // A full disk must not keep a node from starting, and any later save records its home.
+        if let Err(cause) = identity.save(disk, format)
+            && has_left
+        {
+            return Err(cause.into());
+        }
+    }
+    if has_notice {
+        disk.remove_file(notice)?;
+        disk.sync_dir("")?;
+    }
+    Ok(())
+}
+
+/// Moves what the other [`Notice`]s in the folder say into the identity.
 fn take_notices(disk: &dyn Disk, format: u32, identity: &mut Identity) -> Result<()> {
     let names = disk.list("")?;
     let is_there = |notice: &Notice| names.iter().any(|name| name == notice.file());
@@ -139,7 +174,7 @@ fn take_notices(disk: &dyn Disk, format: u32, identity: &mut Identity) -> Result
             // A copy must not take the same branch as the folder that it came from.
             (Notice::Copied, Some(seal)) => Some(Hold::Sealed { seal, awaits: None }),
             (Notice::Copied, None) => Some(Hold::Copied),
-            (Notice::Restored, _) => Some(Hold::Restored),
+            _ => Some(Hold::Restored),
         };
         files::save(disk, IDENTITY, format, identity)?;
     }

@@ -4,6 +4,7 @@ mod asking;
 mod calls;
 mod generation;
 mod greetings;
+mod home;
 mod identity;
 mod moves;
 mod proxy;
@@ -39,6 +40,7 @@ use crate::{
     format,
     lineage::Standing,
     raft::{Leap, Position, generation_of},
+    tenure::{Tenure, Tenures},
     timeouts,
     wire::{Envelope, Leader, Recipient, Refusal, Reply, Request, recovery::RecoveryRequest},
 };
@@ -88,6 +90,11 @@ pub(crate) struct Link {
     seated_colleagues: Mutex<BTreeSet<String>>,
     /// Whether this node has started at another address than it had.
     has_moved: bool,
+    /// The one on record once it had started.
+    first_home: Option<home::Home>,
+    tenure: Mutex<Tenure>,
+    /// Those that this node's log knows of, if it has one open.
+    pub tenures: Mutex<Tenures>,
     leader: watch::Sender<Option<Leader>>,
     /// The previous leader, and when this node heard that it had been replaced.
     deposed: Mutex<Option<(NodeId, Instant)>>,
@@ -103,9 +110,8 @@ pub(crate) struct Link {
 
 impl Link {
     pub async fn open(platform: Platform, config: Config) -> Result<Self> {
-        let format = config.format_mark.catalog_format();
-        let (Identity { node, cluster, standing }, memory) =
-            identity::load(&platform, format).await?;
+        let (Identity { node, cluster, standing, home, tenure }, memory) =
+            identity::load(&platform, &config).await?;
         cluster.map_or(Ok(()), |cluster| cluster.check(&config))?;
         let founder = config.seeds.first().is_none_or(|seed| *seed == config.advertise);
         let known = &memory.addresses;
@@ -129,6 +135,9 @@ impl Link {
             whereabouts: Mutex::default(),
             seated_colleagues: Mutex::default(),
             has_moved,
+            first_home: home,
+            tenure: tenure.into(),
+            tenures: Mutex::default(),
             saved: Arc::new((standing, memory.clone()).into()),
             memory: Mutex::new(memory),
             reported_nodes: AtomicUsize::new(0),
@@ -316,7 +325,11 @@ impl Link {
             let (memory, is_to_voter) = (self.memory.lock(), matches!(request, Request::Voter(_)));
             (memory.seen, if is_to_voter { memory.leaps_after(None) } else { Vec::new() })
         };
-        Ok(encode(&Envelope { from: from.clone(), to: Some(to), seen, leaps, request }))
+        let tenures = match request {
+            Request::Voter(_) => [self.tenure(), self.tenures.lock().of(node)],
+            _ => [None; 2],
+        };
+        Ok(encode(&Envelope { from: from.clone(), to: Some(to), seen, leaps, tenures, request }))
     }
 
     async fn exchange<T: DeserializeOwned>(
@@ -342,7 +355,8 @@ impl Link {
 
 /// The envelope of a request that whichever node has the address may answer.
 fn envelope(from: &Peer, request: &Request) -> Bytes {
-    encode(&Envelope { from: from.clone(), to: None, seen: None, leaps: Vec::new(), request })
+    let (to, seen, leaps, tenures) = <_>::default();
+    encode(&Envelope { from: from.clone(), to, seen, leaps, tenures, request })
 }
 
 fn parted_by_old_disks() -> Error {

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use halocline_core::{Error, Peer, Result, error};
+use halocline_core::{Error, NodeId, Peer, Result, ensure, error};
 
 use super::{Link, greetings::gather};
-use crate::{lineage::Hold, wire::Greeting};
+use crate::{lineage::Hold, tenure::Tenure, wire::Greeting};
 
 /// Ends every refusal of a node whose folder another node is running on, and no other.
 const TWINS: &str = "stop one of the two for good";
@@ -54,7 +54,7 @@ impl Link {
         }
         let known = self.memory.lock().addresses.clone();
         // A backup may be tried out beside the cluster that it came from.
-        if matches!(self.hold(), None | Some(Hold::Copied | Hold::Sealed { .. })) {
+        if matches!(self.hold(), None | Some(Hold::Copied | Hold::Moved | Hold::Sealed { .. })) {
             for Greeting { from, .. } in self.look_at(known).await {
                 if from.id == self.me.id {
                     self.hold_as_copy().await;
@@ -69,7 +69,7 @@ impl Link {
             }
         }
         // A copy at a new address looks for others only through its seeds.
-        if self.hold().is_some() {
+        if self.hold().is_some_and(|hold| hold != Hold::Moved) {
             let mut memory = self.memory.lock();
             memory.addresses.clear();
             memory.voters.clear();
@@ -86,11 +86,29 @@ impl Link {
     }
 
     /// A twin is started again and again. It must not vote on the day that it cannot hear the other.
-    async fn hold_as_copy(&self) {
-        self.change_standing(|own| _ = own.hold.get_or_insert(Hold::Copied));
+    pub async fn hold_as_copy(&self) {
+        self.change_standing(|own| {
+            own.hold = own.hold.filter(|hold| *hold != Hold::Moved).or(Some(Hold::Copied));
+        });
         if let Err(error) = self.save_standing().await {
             tracing::warn!("this folder could not be marked as a copy: {error}");
         }
+    }
+
+    pub fn tenure(&self) -> Tenure {
+        *self.tenure.lock()
+    }
+
+    /// It is saved when this node's hold ends.
+    pub fn begin_tenure(&self, tenure: Tenure) {
+        *self.tenure.lock() = tenure;
+    }
+
+    /// Refuses a voter's message if either end knows that the other's place has been taken.
+    pub fn check_tenures(&self, sender: NodeId, [theirs, own]: [Tenure; 2]) -> Result<()> {
+        let are_current = theirs >= self.tenures.lock().of(sender) && self.tenure() >= own;
+        ensure!(are_current, Unavailable, "a copy of one voter's folder has taken its place");
+        Ok(())
     }
 
     /// Fails if a node that calls from a new address still runs at the one on record.

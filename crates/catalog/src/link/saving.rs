@@ -9,8 +9,12 @@ use halocline_core::Result;
 use halocline_platform::Disk;
 use tokio::sync::OwnedMutexGuard;
 
-use super::{Identity, Link, MEMORY, Memory};
-use crate::{config::Cluster, files, lineage::Standing};
+use super::{Identity, Link, MEMORY, Memory, home::Home};
+use crate::{
+    config::Cluster,
+    files,
+    lineage::{Hold, Standing},
+};
 
 type Turn = OwnedMutexGuard<(Standing, Memory)>;
 
@@ -29,15 +33,24 @@ impl Link {
         Ok(self.platform.workers.io(write).await?)
     }
 
+    /// What the file is to hold. A node that has moved keeps its old home until it is let in.
+    fn identity(&self, cluster: Option<Cluster>, mut standing: Standing) -> Identity {
+        let home = match standing.hold.take_if(|hold| *hold == Hold::Moved) {
+            Some(_) => self.first_home.clone(),
+            None => Some(Home::of(&self.config)),
+        };
+        Identity { node: self.me.id, cluster, standing, home, tenure: self.tenure() }
+    }
+
     pub(super) async fn save_identity(
         &self,
         turn: Turn,
         cluster: Option<Cluster>,
         standing: Standing,
     ) -> Result<Turn> {
-        let identity = Identity { node: self.me.id, cluster, standing };
+        let identity = self.identity(cluster, standing.clone());
         let write = move |disk: &dyn Disk, format, saved: &mut Turn| {
-            identity.save(disk, format).map(|()| saved.0 = identity.standing)
+            identity.save(disk, format).map(|()| saved.0 = standing)
         };
         self.write_in_turn(turn, write).await
     }
@@ -75,9 +88,8 @@ impl Link {
 
     /// See [`Disk::fall_back`]. The old copy gets this node's identity and memory, and no log.
     pub async fn fall_back(&self) -> Result<()> {
-        let (turn, node) = (self.turn_to_save().await, self.me.id);
-        let identity =
-            Identity { node, cluster: self.cluster.get().copied(), standing: turn.0.clone() };
+        let turn = self.turn_to_save().await;
+        let identity = self.identity(self.cluster.get().copied(), turn.0.clone());
         let write = move |disks: &dyn Disk, format, saved: &mut Turn| {
             disks.fall_back(&|disk| {
                 for name in ["log", "snapshot", MEMORY] {

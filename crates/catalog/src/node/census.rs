@@ -98,8 +98,9 @@ impl LocalNode {
     pub(super) async fn census(&self, is_restore: bool) -> Result<Census> {
         let mut greetings = self.greet_whole_cluster().await;
         let Standing { lineage, hold, .. } = greetings[0].standing.clone();
-        let is_put_back =
-            |hold: Option<Hold>| hold.is_some_and(|it| is_restore || it != Hold::Copied);
+        let is_put_back = |hold: Option<Hold>| {
+            hold.is_some_and(|it| is_restore || !matches!(it, Hold::Copied | Hold::Moved))
+        };
         let is_restored = |other: &Standing| {
             other.hold.is_none() && other.lineage.beyond(&lineage).iter().any(|it| it.is_restore)
         };

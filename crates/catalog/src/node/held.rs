@@ -1,4 +1,4 @@
-//! What a node does while it has a [`Hold`], because its folder is a copy or is sealed.
+//! What a node does while it has a [`Hold`], because its folder is a copy, has moved or is sealed.
 //!
 //! One old disk must catch up with the others, but a restored backup must not, and neither may it
 //! resume its jobs or accept its tokens. A node cannot tell the two apart by itself, so it waits
@@ -15,6 +15,7 @@ use crate::{
     lineage::Hold,
     link::sealed_for_a_move,
     node::LocalNode,
+    state::change::Register,
     timeouts,
     wire::{
         Greeting, LeaderRequest, Refusal,
@@ -34,6 +35,13 @@ impl LocalNode {
                     "this node's folder is a copy, so it waits for a leader. If the folders came \
                      from a backup, run `halocline recover --restored`. To move a cluster, run \
                      `halocline seal` on the old machines, and only then copy the folders"
+                ),
+                Hold::Moved => error!(
+                    Unavailable,
+                    "this node has another address or machine than its folder had, so it may be a \
+                     clone, and waits for a leader. If most voters have changed at once, make sure \
+                     that no other copy of their folders can run. Then put an empty file named \
+                     `moved` in each folder, and start its node again"
                 ),
                 Hold::Sealed { .. } => sealed_for_a_move(),
                 Hold::Abandoned => error!(
@@ -113,8 +121,14 @@ impl LocalNode {
         };
         let answer = async {
             match hold {
-                Hold::Copied => {
-                    self.call_peer(&greeting.from, Enrol(self.new_registration())).await
+                Hold::Copied | Hold::Moved => {
+                    let tenure = greeting.seen;
+                    let register = Register { tenure, is_copy: true, ..self.new_registration() };
+                    let answer = self.call_peer(&greeting.from, Enrol(register)).await;
+                    if answer == Ok(Ok(true)) {
+                        self.link.begin_tenure(tenure);
+                    }
+                    answer
                 }
                 Hold::Sealed { seal, .. } if theirs.lineage != own.lineage => self
                     .call_peer(&leader.peer, Rejoin { node: self.link.me.clone(), seal })

@@ -36,6 +36,7 @@ use crate::{
     link::Link,
     relay::Relay,
     state::change,
+    tenure::superseded,
     timeouts,
     view::View,
     wire::{Envelope, Heartbeat, HeartbeatReply, Refusal, Reply, Request},
@@ -145,7 +146,7 @@ impl LocalNode {
 
     async fn answer(
         &self,
-        Envelope { from, to, seen, leaps, request }: Envelope<Request>,
+        Envelope { from, to, seen, leaps, tenures, request }: Envelope<Request>,
     ) -> Result<Bytes, Refusal> {
         let link = &self.link;
         self.callers.lock().note_call(&from);
@@ -169,7 +170,7 @@ impl LocalNode {
             Request::Greet { addr, greeting } => Ok(encode(&link.say_hello(addr, greeting).await)),
             Request::Voter(message) => {
                 link.check_same_log(seen, &leaps).map_err(Refusal::retry)?;
-                self.seat.handle(from, message).await
+                self.seat.handle(from, tenures, message).await
             }
             Request::Leader(leader_request) => self.leadership.handle(from, leader_request).await,
             Request::Recovery(call) => self.answer_recovery(call).await.map_err(Refusal::Final),
@@ -189,7 +190,11 @@ impl LocalNode {
                 tokio::select! {
                     biased;
                     _ = self.link.sealed() => {}
-                    Err(refusal) = self.take_part() => return Err(refusal),
+                    Err(refusal) = self.take_part() => match refusal == superseded() {
+                        // It may take the place back as any copy may, if the other has stopped.
+                        true => self.link.hold_as_copy().await,
+                        false => return Err(refusal),
+                    },
                 }
                 // The node is now as one that has just started, and takes no work.
                 self.directives.send_replace(None);
@@ -231,7 +236,8 @@ impl LocalNode {
         let (rack, retention) = (link.config.rack.clone(), Some(link.config.retention));
         let mounts = link.config.mounts.clone();
         let info = NodeInfo { rack, release: RELEASE.into(), retention, mounts };
-        change::Register { peer: link.me.clone(), attempt, copies: link.config.copies, info }
+        let (peer, copies, tenure) = (link.me.clone(), link.config.copies, link.tenure());
+        change::Register { peer, attempt, copies, info, tenure, is_copy: false }
     }
 
     async fn register(&self) -> Result<u64> {

@@ -75,6 +75,13 @@ impl LocalNode {
              file named `restored` in it and in each other copy, and start their nodes again",
             source.addr
         );
+        ensure!(
+            census.findings[&source.id].standing.hold != Some(Hold::Moved),
+            Conflict,
+            "the newest catalog is at {}, in a folder that had another address or machine; if no \
+             other copy of it can run, put an empty file named `moved` in it, and start its node again",
+            source.addr
+        );
         let is_restore = census.is_held(source.id);
         self.begin_branch(census, is_restore).await?;
         Ok(recovery)

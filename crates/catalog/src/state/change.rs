@@ -102,6 +102,11 @@ pub(crate) struct Register {
     pub copies: u32,
     #[serde(rename = "badge")]
     pub info: NodeInfo,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenure: crate::tenure::Tenure,
+    /// Whether the folder is a copy, which asks to begin that tenure.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_copy: bool,
 }
 
 impl Write for Register {
@@ -109,8 +114,10 @@ impl Write for Register {
 
     fn apply(self, state: &mut State, _: u64) -> Result<u64> {
         let id = self.peer.id;
+        state.check_tenure(&self)?;
         let incarnation = state.register(self.peer, self.attempt, self.copies)?;
-        state.node_mut(id).info = self.info;
+        let node = state.node_mut(id);
+        (node.info, node.tenure) = (self.info, self.tenure);
         state.stop_awaiting(id);
         Ok(incarnation)
     }

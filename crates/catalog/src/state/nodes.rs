@@ -9,8 +9,11 @@ use halocline_core::{NodeId, Peer, Result, ensure};
 use halocline_platform::is_unmounted;
 use serde::{Deserialize, Serialize};
 
-use super::{State, holdings::Discards};
-use crate::{DesiredState, Input, NodeInfo, ReplicaSetId, ReplicaState, USUAL_PACE};
+use super::{State, change::Register, holdings::Discards};
+use crate::{
+    DesiredState, Input, NodeInfo, ReplicaSetId, ReplicaState, USUAL_PACE,
+    tenure::{Tenure, superseded},
+};
 
 /// No pace below this comes of bad luck.
 const SICK_PACE: u16 = 40;
@@ -28,6 +31,8 @@ pub(crate) struct NodeRecord {
     pub incarnation: u64,
     pub retired: bool,
     attempt: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenure: Tenure,
     #[serde(rename = "course")]
     pub desired_state: DesiredState,
     /// A moving average of its pace minus the usual pace.
@@ -123,6 +128,14 @@ impl State {
             self.enlist(peer.id);
         }
         Ok(self.roster_stamp)
+    }
+
+    /// Refuses a folder whose place a copy has taken, and a copy that has not heard of the last to do so.
+    pub(super) fn check_tenure(&self, asked: &Register) -> Result<()> {
+        let node = self.nodes.get(&asked.peer.id).filter(|it| it.attempt != asked.attempt);
+        let Some(NodeRecord { tenure, .. }) = node else { return Ok(()) };
+        ensure!(!asked.is_copy || asked.tenure > *tenure, Unavailable, "this copy must ask again");
+        if asked.tenure < *tenure { Err(superseded()) } else { Ok(()) }
     }
 
     /// Refuses a new node whose folder lies beneath a disk that the last one at its address had.

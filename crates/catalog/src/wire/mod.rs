@@ -19,6 +19,7 @@ use crate::{
     lineage::Standing,
     raft::{Leap, Position},
     state::{Change, State},
+    tenure::Tenure,
 };
 
 /// A request, with its sender and the node that it is meant for.
@@ -33,7 +34,14 @@ pub(crate) struct Envelope<R> {
     /// In a message to a voter, all the leaps that the sender knows of.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub leaps: Vec<Leap>,
+    /// In a message to a voter, the sender's tenure, and the newest that it knows of the recipient.
+    #[serde(default, skip_serializing_if = "are_first")]
+    pub tenures: [Tenure; 2],
     pub request: R,
+}
+
+fn are_first(tenures: &[Tenure; 2]) -> bool {
+    *tenures == [None; 2]
 }
 
 /// An address may pass to another node, or another cluster, so a request names both.

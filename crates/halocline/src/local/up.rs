@@ -247,7 +247,7 @@ impl Launch<'_> {
         settings.memory.get_or_insert(default_memory(own_bytes, threads as usize));
         let mut command = Command::new(self.binary);
         command.arg("node").arg("--dir").arg(Process::new(self.dir, index).dir);
-        command.arg("--secrets").arg(secrets_dir(self.dir));
+        command.arg("--secrets").arg(secrets_dir(self.dir)).arg("--portable");
         command.args(["--listen", &self.addresses[index], "--join", &self.seeds(index).join(",")]);
         command.args(self.remembered.racks.map(|racks| format!("--rack=rack{}", index % racks)));
         command.args(settings.flags());

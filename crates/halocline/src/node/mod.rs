@@ -63,6 +63,9 @@ pub struct Options {
     /// What this node may fail together with. Copies and voters are kept in different racks
     #[arg(long, value_name = "NAME", value_parser = rack)]
     pub rack: Option<String>,
+    /// The cluster's folders all go together, as those of `up` do, so another machine is no sign of a clone
+    #[arg(long, hide = true)]
+    pub portable: bool,
     /// How it is tuned.
     #[command(flatten)]
     pub settings: Settings,
@@ -181,6 +184,8 @@ impl Options {
         config.permit = Some(Arc::new(Permit::of(&self.secrets)));
         config.mounts =
             self.dir.iter().map(|dir| halocline_platform::real::mount_of(dir)).collect();
+        (config.machine, config.is_portable) =
+            (halocline_platform::real::machine_id(), self.portable);
         config.rack.clone_from(&self.rack);
         config.copies = settings.copy_count();
         let founders = if config.copies == 1 { 1 } else { config.founders };

@@ -5,6 +5,7 @@ mod cached;
 mod disk;
 mod fair;
 mod folders;
+mod machine;
 mod memory;
 pub(crate) mod pieces;
 mod stream;
@@ -24,7 +25,9 @@ use nix::sys::{
     time::TimeValLike,
 };
 
-pub use self::{folders::mount_of, memory::memory_bytes, workers::CATALOG_THREAD};
+pub use self::{
+    folders::mount_of, machine::machine_id, memory::memory_bytes, workers::CATALOG_THREAD,
+};
 use crate::{Arbiter, Host, Network, Platform, Usage, disks};
 
 /// The unit in which Linux counts a process's reads from disk.

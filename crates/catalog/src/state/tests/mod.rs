@@ -78,6 +78,8 @@ impl State {
     fn start_node(&mut self, id: u64, host: u64) {
         let peer = Peer { id: NodeId(id), addr: format!("n{host}:1") };
         self.run(change::Register {
+            tenure: None,
+            is_copy: false,
             peer,
             attempt: self.roster_stamp + 1,
             copies: 3,

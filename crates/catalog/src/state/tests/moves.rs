@@ -176,7 +176,14 @@ fn a_removed_node_may_return_only_while_it_is_needed() {
     state.run(change::Dismiss { node: NodeId(3) }).unwrap();
     let peer = state.peer(NodeId(3));
     assert_eq!(
-        kind(state.run(change::Register { peer, attempt: 0, copies: 3, info: <_>::default() })),
+        kind(state.run(change::Register {
+            peer,
+            attempt: 0,
+            copies: 3,
+            info: <_>::default(),
+            tenure: None,
+            is_copy: false
+        })),
         Some(Gone)
     );
 }

@@ -71,6 +71,8 @@ fn a_check_made_before_a_restart_or_damage_settles_nothing() {
 fn a_repeated_registration_or_a_late_retirement_changes_nothing() {
     let mut state = State::with_nodes(3);
     let register = change::Register {
+        tenure: None,
+        is_copy: false,
         peer: state.peer(NodeId(1)),
         attempt: 99,
         copies: 3,

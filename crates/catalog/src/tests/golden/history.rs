@@ -72,7 +72,14 @@ impl History {
         let (rack, retention) = (Some(format!("rack {id}")), Some(<_>::default()));
         let mounts = [("/mnt/a/data".into(), "/mnt/a".into())].into();
         let info = NodeInfo { rack, release: "0.1.0".into(), retention, mounts };
-        self.run(change::Register { peer: peer(id), attempt: id, copies: 3, info });
+        self.run(change::Register {
+            peer: peer(id),
+            attempt: id,
+            copies: 3,
+            info,
+            tenure: None,
+            is_copy: false,
+        });
     }
 
     fn add_nodes_and_users(&mut self) {

@@ -71,8 +71,14 @@ fn the_messages_of_this_protocol_have_not_changed() {
     assert_every_variant(&requests);
 
     let to = Some(Recipient { cluster: 7, node: NODE });
-    let envelope =
-        Envelope { from: peer(1), to, seen: Some(position()), leaps: vec![leap()], request: () };
+    let envelope = Envelope {
+        from: peer(1),
+        to,
+        seen: Some(position()),
+        leaps: vec![leap()],
+        tenures: [Some(position()), None],
+        request: (),
+    };
     let mut samples = vec![Sample::new("envelope", &envelope)];
     samples.extend(requests.iter().map(|request| Sample::new(&variant(request), request)));
     samples.extend(reads.replies);
@@ -187,7 +193,15 @@ fn recovery_requests() -> Vec<RecoveryRequest> {
         SealedMembers { seal: 4 }.into(),
         Propose { branch: 8 }.into(),
         Rejoin { node: peer(1), seal: 4 }.into(),
-        Enrol(Register { peer: peer(1), attempt: 5, copies: 3, info: <_>::default() }).into(),
+        Enrol(Register {
+            peer: peer(1),
+            attempt: 5,
+            copies: 3,
+            info: <_>::default(),
+            tenure: Some(position()),
+            is_copy: true,
+        })
+        .into(),
         Probe { voters: [peer(1)].into() }.into(),
         Rebuild {
             lineage: <_>::default(),

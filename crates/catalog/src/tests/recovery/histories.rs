@@ -265,7 +265,7 @@ async fn a_copy_that_is_still_filling_does_not_count_as_kept() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn voters_that_all_come_back_at_new_addresses_elect_a_leader() {
+async fn voters_that_all_come_back_at_new_addresses_elect_a_leader_once_they_are_marked() {
     let (mut rig, sst) = Rig::with_spares(17, 5).await;
     sleep(seconds(3)).await;
     rig.cut_power(0..5);
@@ -273,6 +273,7 @@ async fn voters_that_all_come_back_at_new_addresses_elect_a_leader() {
         rig.machines[5 + at].drive().roll_back(rig.machines[at].drive().snapshot());
     }
     rig.config.seeds = rig.machines[5..7].iter().map(|it| it.addr().into()).collect();
+    (5..10).for_each(|at| rig.leave(at, Notice::Moved));
     rig.start_all(5..10).await;
     assert_eq!(rig.healthy().await.nodes.len(), 5);
     assert_eq!(rig.open(9, "sst").await, Ok(sst));

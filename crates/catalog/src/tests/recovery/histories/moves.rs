@@ -512,6 +512,86 @@ async fn a_twin_that_has_been_refused_helps_no_minority_elect_a_leader() {
     }
 }
 
+impl Rig {
+    fn clone_disk(&self, from: usize, to: usize) {
+        self.machines[to].drive().roll_back(self.machines[from].drive().snapshot());
+    }
+
+    /// Cuts some nodes off, and says whether they have a leader after a while.
+    async fn lead_apart(&self, side: &[usize]) -> bool {
+        self.isolate(side);
+        sleep(seconds(40)).await;
+        let answers = side.iter().map(|&at| self.node(at).clock_ms());
+        futures::future::join_all(answers).await.iter().any(Result::is_ok)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn clones_that_first_start_during_a_cut_help_no_minority_elect_a_leader() {
+    for clones in 1..=3 {
+        let (mut rig, _) = Rig::with_spares(65, clones).await;
+        sleep(seconds(3)).await;
+        let ranks = rig.by_rank().await;
+        let side = Vec::from_iter(ranks[3..].iter().copied().chain(5..5 + clones));
+        (0..clones).for_each(|at| rig.clone_disk(ranks[at], 5 + at));
+        rig.isolate(&side);
+        rig.start_all(5..5 + clones).await;
+        assert!(!rig.lead_apart(&side).await, "{clones} clones");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_original_whose_place_was_taken_while_it_was_cut_off_helps_elect_no_leader() {
+    // The two voters beside it may have restarted, and so have applied none of their logs.
+    for (rank, do_restart) in [(0, false), (1, false), (1, true)] {
+        let (mut rig, _) = Rig::with_spares(66, 1).await;
+        sleep(seconds(3)).await;
+        let mut others = rig.by_rank().await;
+        let original = others.remove(rank);
+        rig.clone_disk(original, 5);
+        rig.isolate(&[original]);
+        rig.start_all([5]).await;
+        rig.healthy_among(others.iter().copied().chain([5])).await;
+
+        let side = [original, others[2], others[3]];
+        rig.net.heal();
+        rig.isolate(&side);
+        if do_restart {
+            rig.cut_power(side);
+            rig.start_all(side).await;
+        }
+        assert!(!rig.lead_apart(&side).await, "rank {rank}, restarted: {do_restart}");
+
+        // It takes its place back once the other has stopped.
+        rig.crash(5);
+        rig.net.heal();
+        rig.healthy().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn voters_that_all_change_machines_wait_until_they_change_back_or_are_marked() {
+    let machine = |name: &str| Some(Digest::of(name.as_bytes()));
+    let mut rig = Rig::founded(67, 5).await;
+    let restart_on = async |rig: &mut Rig, machine| {
+        rig.cut_power(0..5);
+        rig.config.machine = machine;
+        rig.start_all(0..5).await;
+        sleep(seconds(30)).await;
+        rig.node(0).status().await.map(drop)
+    };
+    restart_on(&mut rig, machine("old")).await.unwrap();
+    for other in [machine("new"), machine("new"), None] {
+        let refusal = restart_on(&mut rig, other).await.unwrap_err();
+        assert!(refusal.message.contains("`moved`"), "{refusal}");
+    }
+    restart_on(&mut rig, machine("old")).await.unwrap();
+    (0..3).for_each(|at| rig.leave(at, Notice::Moved));
+    restart_on(&mut rig, machine("new")).await.unwrap();
+    restart_on(&mut rig, machine("new")).await.unwrap();
+    rig.healthy().await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_copy_that_has_joined_has_no_hold_after_a_power_cut() {
     let mut rig = Rig::founded(64, 5).await;
