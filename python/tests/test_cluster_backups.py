@@ -71,6 +71,20 @@ def assert_full_copies(site: Site, name: str, copies: int = 3) -> None:
         assert found["copies_good"] >= copies * found["bricks"]
 
 
+def test_only_the_nodes_user_can_read_a_backup_in_a_folder(tmp_path: Path) -> None:
+    umask = os.umask(0o022)
+    try:
+        with site_at(tmp_path, "private", nodes=1) as site:
+            site.client.put("sst", np.arange(8.0), dims=["x"])
+            site.cluster.run("backup", f"file://{tmp_path}/backups")
+            site.cluster.run("export", "sst", f"file://{tmp_path}/sst.zarr")
+    finally:
+        os.umask(umask)
+    for name, mode in [("backups", 0o600), ("sst.zarr", 0o644)]:
+        files = [path for path in (tmp_path / name).rglob("*") if path.is_file()]
+        assert {path.stat().st_mode & 0o777 for path in files} == {mode}
+
+
 def fill(site: Site) -> None:
     """An archive of another user's, with an append, and computed and removed arrays."""
     token = site.cluster.run("token", "create", "ana").stdout.strip()

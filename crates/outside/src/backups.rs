@@ -13,7 +13,10 @@ use halocline_engine::{Depot, Engine};
 use halocline_formats::files::{Files, fault};
 use halocline_protocol::model::{Backup, NewBackup, RestoreBackup};
 
-use crate::{Gateway, places::Places};
+use crate::{
+    Gateway,
+    places::{Places, Readers},
+};
 
 impl Gateway {
     /// Starts a backup unless it is running here, and waits a while for its end.
@@ -71,7 +74,7 @@ impl Depot for Gateway {
 
     fn add(&self, url: String, bytes: Bytes) -> BoxFuture<'static, Result<()>> {
         self.at("write", url, |places, url| {
-            places.put(url, bytes)?;
+            places.put_for(Readers::Owner, url, bytes)?;
             let unkept = || io::Error::other("the storage took the file, and has not kept it");
             places.open(url)?.map(drop).ok_or_else(unkept)
         })

@@ -26,7 +26,7 @@ use tokio::runtime::Handle;
 use crate::{
     config::Location,
     listings,
-    places::Place,
+    places::{Place, Readers},
     refusals::{self, is_outage, is_race},
 };
 
@@ -280,7 +280,7 @@ impl Place for Bucket {
         self.run(self.clients().writer.put_opts(&key, bytes.into(), mode.into())).map(drop)
     }
 
-    fn create(&self, path: &Path, bytes: Bytes) -> io::Result<bool> {
+    fn create(&self, path: &Path, bytes: Bytes, _: Readers) -> io::Result<bool> {
         let key = self.key(path)?;
         let put =
             || self.clients().writer.put_opts(&key, bytes.clone().into(), PutMode::Create.into());

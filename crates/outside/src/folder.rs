@@ -12,10 +12,13 @@ use std::{
 };
 
 use bytes::Bytes;
-use cap_std::{ambient_authority, fs::Dir};
+use cap_std::{
+    ambient_authority,
+    fs::{Dir, OpenOptions, OpenOptionsExt},
+};
 use halocline_formats::files::{Blob, Entry, Files, Kind, LocalFile, if_there, outage};
 
-use crate::places::{Place, denied};
+use crate::places::{Place, Readers, denied};
 
 /// It is looked up at each use, since it may be mounted after the node has started.
 pub struct Folder {
@@ -70,6 +73,7 @@ impl Folder {
         &self,
         path: &Path,
         bytes: &[u8],
+        readers: Readers,
         name: fn(&Dir, &Path, &Path) -> io::Result<()>,
     ) -> io::Result<bool> {
         let (root, path) = self.enter(path)?;
@@ -77,7 +81,12 @@ impl Folder {
         let folder = path.parent().unwrap_or(&path);
         root.create_dir_all(folder)?;
         let draft = folder.join(format!(".draft-{:x}", fastrand::u128(..)));
-        let mut file = root.create(&draft)?;
+        let mode = match readers {
+            Readers::Anyone => 0o666,
+            Readers::Owner => 0o600,
+        };
+        let mut file =
+            root.open_with(&draft, OpenOptions::new().write(true).create_new(true).mode(mode))?;
         let written = file.write_all(bytes).and_then(|()| file.sync_all());
         let named = written.and_then(|()| name(&root, &draft, &path));
         if_there(root.remove_file(&draft))?;
@@ -132,12 +141,13 @@ impl Place for Folder {
         file.read_exact_at(&mut bytes, 0).map(|()| Some(bytes.into()))
     }
 
-    fn create(&self, path: &Path, bytes: Bytes) -> io::Result<bool> {
+    fn create(&self, path: &Path, bytes: Bytes, readers: Readers) -> io::Result<bool> {
         // Unlike a rename, a link never replaces what is there.
-        self.write(path, &bytes, |root, draft, path| root.hard_link(draft, root, path))
+        self.write(path, &bytes, readers, |root, draft, path| root.hard_link(draft, root, path))
     }
 
     fn replace(&self, path: &Path, bytes: Bytes) -> io::Result<()> {
-        self.write(path, &bytes, |root, draft, path| root.rename(draft, root, path)).map(drop)
+        self.write(path, &bytes, Readers::Owner, |root, draft, path| root.rename(draft, root, path))
+            .map(drop)
     }
 }

@@ -14,12 +14,21 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{Locations, bucket::Bucket, config::Target, folder::Folder};
 
+/// Who may read a file that is written to a folder. A bucket's own policy decides that.
+#[derive(Clone, Copy)]
+pub enum Readers {
+    /// Whoever the umask allows, as suits an export.
+    Anyone,
+    /// Only the nodes' user, as suits a backup, which holds every user's arrays.
+    Owner,
+}
+
 /// One location. Its paths are relative, and have only plain names.
 pub trait Place: Files {
     /// Makes a whole, durable file. False if there is one already, which is left as it is.
-    fn create(&self, path: &Path, bytes: Bytes) -> io::Result<bool>;
+    fn create(&self, path: &Path, bytes: Bytes, readers: Readers) -> io::Result<bool>;
 
-    /// Puts a whole, durable file in place of any that is there, in one step.
+    /// Puts a whole, durable file in place of any that is there, in one step. It is for [`Readers::Owner`].
     fn replace(&self, path: &Path, bytes: Bytes) -> io::Result<()>;
 
     /// A file that [`Self::create`] made, or its first so many bytes. Its state is not watched, since
@@ -102,12 +111,17 @@ impl Places {
     pub fn refuses_again(&self, url: &Path, bytes: Bytes) -> io::Result<bool> {
         self.check_writable(url)?;
         self.find(url)
-            .and_then(|(allowed, path)| allowed.place.create(path, bytes))
+            .and_then(|(allowed, path)| allowed.place.create(path, bytes, Readers::Anyone))
             .map(|is_new| !is_new)
     }
 
     /// Sees that a file has these bytes, without ever replacing one. False if it has others.
     pub fn put(&self, url: &Path, bytes: Bytes) -> io::Result<bool> {
+        self.put_for(Readers::Anyone, url, bytes)
+    }
+
+    /// The same, for a new file that may have fewer readers.
+    pub fn put_for(&self, readers: Readers, url: &Path, bytes: Bytes) -> io::Result<bool> {
         self.check_writable(url)?;
         let (Allowed { place, .. }, path) = self.find(url)?;
         // Some S3 servers ignore the condition on a write, so it is not enough to rely on that.
@@ -117,7 +131,7 @@ impl Places {
         };
         match compare()? {
             Some(is_same) => Ok(is_same),
-            None => Ok(place.create(path, bytes.clone())? || compare()? == Some(true)),
+            None => Ok(place.create(path, bytes.clone(), readers)? || compare()? == Some(true)),
         }
     }
 
@@ -208,8 +222,8 @@ mod tests {
     }
 
     impl Place for Raced {
-        fn create(&self, path: &Path, bytes: Bytes) -> io::Result<bool> {
-            self.0.create(path, bytes)
+        fn create(&self, path: &Path, bytes: Bytes, readers: Readers) -> io::Result<bool> {
+            self.0.create(path, bytes, readers)
         }
 
         fn replace(&self, path: &Path, bytes: Bytes) -> io::Result<()> {
