@@ -104,6 +104,11 @@ impl Call {
         }
     }
 
+    /// Whether it only waits for something, which a node that is well may take any time over.
+    fn only_waits(&self) -> bool {
+        self.method == Method::GET && self.target.query_pairs().any(|(name, _)| name == "wait")
+    }
+
     /// Whether it costs little, and does no harm, if two nodes work on it at once.
     fn may_be_hedged(&self) -> bool {
         let is_light =
@@ -126,7 +131,8 @@ enum Miss {
     /// It could not be reached, or did not prove that it is one of the cluster's nodes.
     Silent(Error),
     /// It may have got the request, and did not answer.
-    Lost(Error),
+    /// It `was_held` if the node answered pings meanwhile, and was lost within the call's limit.
+    Lost { cause: Error, was_held: bool },
     /// This user has made too many requests, and should wait so long.
     Limited(Error, Duration),
 }
@@ -222,8 +228,12 @@ impl Client {
                 Err(Miss::Refused(cause)) if cause.kind != ErrorKind::Unavailable => {
                     return Err(cause);
                 }
-                Err(Miss::Lost(cause)) => {
+                Err(Miss::Lost { cause, was_held }) => {
                     *is_in_doubt = true;
+                    // The cluster has been well since any earlier failure, so this is a new one.
+                    if was_held && call.only_waits() {
+                        (first_failure, refusal, stranger) = (None, None, None);
+                    }
                     Some(unanswered(&node, &cause))
                 }
                 Err(Miss::Silent(cause)) if cause.kind == ErrorKind::Unavailable => {
@@ -290,12 +300,15 @@ impl Client {
             let response = request.bearer_auth(&self.token).timeout(call.limit).send().await?;
             Ok((response.status(), retry_after(&response), receive(response).await?))
         };
+        let (sent, mut was_well) = (Instant::now(), false);
         let answer = tokio::select! {
             biased;
             answer = exchange => answer,
-            cause = stall(&http, node, ping_limit) => Err(cause),
+            cause = stall(&http, node, ping_limit, &mut was_well) => Err(cause),
         };
-        let (status, wait, body) = answer.map_err(|cause| Miss::Lost(silence(cause)))?;
+        let was_held = was_well && sent.elapsed() < call.limit;
+        let (status, wait, body) =
+            answer.map_err(|cause| Miss::Lost { cause: silence(cause), was_held })?;
         // A trial restore has the live cluster's keys, and for a while names its nodes as its own.
         let is_only_suggested = call.preferred.contains(node) && !self.nodes.is_chosen(node);
         if status == StatusCode::UNAUTHORIZED && is_only_suggested {
@@ -341,14 +354,20 @@ fn unanswered(node: &Url, cause: &Error) -> Error {
     )
 }
 
-/// Returns when the node stops answering pings.
-async fn stall(http: &trust::Pool, node: &Url, limit: Duration) -> reqwest::Error {
+/// Returns when the node stops answering pings. It sets `was_well` once one is answered.
+async fn stall(
+    http: &trust::Pool,
+    node: &Url,
+    limit: Duration,
+    was_well: &mut bool,
+) -> reqwest::Error {
     // With the first ping's limit, this leaves time to commit elsewhere within three seconds.
     sleep(PING / 2).await;
     loop {
         if let Err(cause) = ping(http, node, limit).await {
             return cause;
         }
+        *was_well = true;
         sleep(PING).await;
     }
 }

@@ -40,6 +40,8 @@ pub struct Space {
     pub total: u64,
     /// Bytes that can still be written.
     pub free: u64,
+    /// Whether it is running out of inodes, on any of its disks. Such a disk has no bytes free.
+    pub lacks_inodes: bool,
 }
 
 impl Space {

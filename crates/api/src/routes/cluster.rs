@@ -100,6 +100,7 @@ pub async fn status(State(api): State<Api>, Query(asking): Query<Asking>) -> Rep
         free_bytes: node.free_bytes,
         total_bytes: node.total_bytes,
         oldest_check_seconds: node.oldest_check.map(|age| age.as_secs()),
+        lacks_inodes: node.lacks_inodes,
         failed_disks: Vec::from_iter(
             node.failed_disks.into_iter().map(|it| FailedDisk { dir: it.dir, fault: it.fault }),
         ),

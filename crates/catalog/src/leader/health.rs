@@ -88,6 +88,7 @@ impl Service {
                 total_bytes: heartbeat.total_bytes,
                 oldest_check: heartbeat.oldest_check.map(|age| age + health.silence),
                 failed_disks: heartbeat.failed_disks,
+                lacks_inodes: heartbeat.lacks_inodes,
             }
         };
         let nodes: Vec<_> = state.active_nodes().map(|(id, _)| node(id)).collect();

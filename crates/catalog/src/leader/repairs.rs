@@ -63,7 +63,14 @@ impl Service {
         let state = &metadata.state;
         let live = state.active_nodes().filter_map(|(id, _)| {
             let heartbeat = liveness.live(id)?;
-            Some((id, Space { free: heartbeat.free_bytes, total: heartbeat.total_bytes }))
+            Some((
+                id,
+                Space {
+                    free: heartbeat.free_bytes,
+                    total: heartbeat.total_bytes,
+                    lacks_inodes: heartbeat.lacks_inodes,
+                },
+            ))
         });
         let cannot_fill = |id| liveness.live(id).is_some_and(|heartbeat| heartbeat.cannot_fill);
         let mut steps = state.bypass_uploads();

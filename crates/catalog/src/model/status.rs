@@ -194,6 +194,8 @@ pub struct NodeStatus {
     pub oldest_check: Option<Duration>,
     /// Those of its several disks that it does not use.
     pub failed_disks: Vec<FailedDisk>,
+    /// Whether one of its disks is running out of inodes, and so counts as full.
+    pub lacks_inodes: bool,
 }
 
 /// A disk that a node goes on without.

@@ -322,6 +322,7 @@ impl LocalNode {
             free_bytes: space.free,
             total_bytes: space.total,
             catalog_free_bytes: for_catalog.free,
+            lacks_inodes: space.lacks_inodes,
             volume: self.volume,
             failed_disks: self.failed_disks.lock().clone(),
             trouble: fitness.trouble(),

@@ -24,6 +24,8 @@ pub(crate) struct Heartbeat {
     pub total_bytes: u64,
     /// The most that is free on any one of its disks, since a log is not spread over them.
     pub catalog_free_bytes: u64,
+    /// See [`Space::lacks_inodes`](halocline_platform::Space::lacks_inodes).
+    pub lacks_inodes: bool,
     /// Identifies the file system, so that one which several nodes share is counted once.
     pub volume: u64,
     /// Those of its several disks that it does not use.

@@ -115,7 +115,10 @@ fn troubles(status: &Status) -> impl Iterator<Item = String> {
             format!("Node {} goes on without its disk {}: {}.", node.url, disk.dir, disk.fault)
         })
     });
-    causes.chain(disks).chain(needed.map(|node| {
+    let inodes = status.nodes.iter().filter(|node| node.lacks_inodes).map(|node| {
+        format!("Node {} has a disk with too few inodes left, which counts as full.", node.url)
+    });
+    causes.chain(disks).chain(inodes).chain(needed.map(|node| {
         format!("Node {} may have the last copy of some data, so keep its disk.", node.url)
     }))
 }
@@ -124,6 +127,11 @@ fn summary(status: &Status) -> String {
     let alive = status.nodes.iter().filter(|node| node.alive).count();
     let jobs = if status.ready { "takes jobs" } else { "does not take jobs now" };
     let safety = match (status.copies, status.losses_tolerable) {
+        _ if status.groups_unavailable > 0 => format!(
+            "Some cells may be unreadable now: no live node is known to have all of {}. \
+             Start the nodes that are down, and keep their disks.",
+            counted(status.groups_unavailable, "replica set")
+        ),
         (1, _) => "It keeps one copy, and survives no loss.".into(),
         (copies, 0) => format!("It keeps {copies} copies, but survives no further loss."),
         (copies, losses) => {

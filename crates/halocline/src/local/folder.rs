@@ -2,8 +2,13 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Write},
+    io::{
+        self,
+        ErrorKind::{QuotaExceeded, StorageFull},
+        Write,
+    },
     num::NonZero,
+    os::unix::fs::FileExt,
     path::Path,
 };
 
@@ -52,14 +57,31 @@ fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
     parsed.map(Some).with_context(|| format!("cannot read {}", path.display()))
 }
 
-/// Replaces a file whole, with one that only its owner can read.
+/// Replaces a file whole, with one that only its owner can read. A full disk has no room for a new
+/// file, and only a cluster that has started can free some, so there the old one is written over.
 fn write(dir: &Path, name: &str, value: &impl Serialize) -> Result<()> {
+    let (path, text) = (dir.join(name), serde_json::to_string_pretty(value)? + "\n");
     let replace = || -> io::Result<()> {
         let mut file = tempfile::NamedTempFile::new_in(dir)?;
-        writeln!(file, "{}", serde_json::to_string_pretty(value)?)?;
+        file.as_file_mut().write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
-        file.persist(dir.join(name))?;
+        file.persist(&path)?;
         Ok(())
     };
-    replace().with_context(|| format!("cannot write {}", dir.join(name).display()))
+    let written = replace().or_else(|cause| match cause.kind() {
+        StorageFull | QuotaExceeded if path.exists() => write_over(&path, text.as_bytes()),
+        _ => Err(cause),
+    });
+    written.with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Any further room is taken first, and filled with spaces, so that a failure leaves the old JSON.
+fn write_over(path: &Path, text: &[u8]) -> io::Result<()> {
+    let file = File::options().write(true).open(path)?;
+    let old_size = file.metadata()?.len();
+    let mut padded = text.to_vec();
+    padded.resize(text.len().max(old_size as usize), b' ');
+    file.write_all_at(&vec![b' '; padded.len() - old_size as usize], old_size)?;
+    file.write_all_at(&padded, 0)?;
+    file.sync_all()
 }

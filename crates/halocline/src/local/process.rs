@@ -6,8 +6,8 @@
 
 use std::{
     fs::{self, File, TryLockError},
-    io::{self, Read, Seek, SeekFrom, Write},
-    os::unix::fs::OpenOptionsExt,
+    io::{self, Read, Seek, SeekFrom},
+    os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
 };
 
@@ -47,7 +47,11 @@ impl Process {
 
     /// Starts the command in a session of its own, so that it outlives the terminal.
     pub fn start(&self, mut command: Command) -> Result<u32> {
-        let mut pid_file = File::create(self.dir.with_extension("pid"))?;
+        // The file is blanked, and not emptied, since a full disk might not give its block back.
+        let path = self.dir.with_extension("pid");
+        let pid_file = File::options().write(true).create(true).truncate(false).open(path)?;
+        let record = |pid: &str| pid_file.write_all_at(format!("{pid:10}\n").as_bytes(), 0);
+        record("")?;
         pid_file.lock()?;
         let log = File::options().create(true).append(true).mode(0o600).open(self.log())?;
         command.stdin(pid_file.try_clone()?).stdout(log.try_clone()?).stderr(log);
@@ -57,7 +61,7 @@ impl Process {
             .spawn()
             .with_context(|| format!("cannot run {}", command.as_std().get_program().display()))?;
         let pid = child.id().context("a new process has no pid")?;
-        writeln!(pid_file, "{pid}")?;
+        record(&pid.to_string())?;
         Ok(pid)
     }
 

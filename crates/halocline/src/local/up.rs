@@ -85,9 +85,13 @@ pub async fn up(binary: &Path, dir: &Path, asked: &Up) -> Result<Cluster> {
     ready::check_no_twins(&dir, &known, &token).await?;
     remembered.write(&dir)?;
     adopt_copy(&dir, count)?;
-    // A lone node whose folder was erased has no cluster to join.
-    if !remembered.founded || count == 1 {
-        Permit::of(&secrets_dir(&dir)).grant()?;
+    let permit = Permit::of(&secrets_dir(&dir));
+    if !remembered.founded {
+        permit.grant()?;
+    } else if count == 1 {
+        // A lone node whose folder was erased has no cluster to join. It says so if it needs this
+        // and the disk is full.
+        permit.grant().ok();
     }
     let launch = Launch { binary, dir: &dir, remembered: &remembered, addresses, running };
     let outcome = launch.run(known, token, &starting, asked.only.is_none()).await;
@@ -134,8 +138,10 @@ fn adopt_copy(dir: &Path, count: usize) -> Result<()> {
         let copies = Vec::from_iter(nodes.filter(|node| origin::is_copy(node)));
         copies.iter().try_for_each(|node| origin::check_not_mixed(node))?;
         copies.iter().try_for_each(|node| origin::stamp(node))?;
+        return origin::stamp(dir);
     }
-    origin::stamp(dir)
+    origin::renew(dir);
+    Ok(())
 }
 
 /// Has a local cluster's clients use another administrator's token from now on.

@@ -8,7 +8,7 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{self, File},
+    fs::{self, File, TryLockError},
     io::{self, Write},
     path::{Path, PathBuf},
     sync::{
@@ -68,6 +68,8 @@ pub(super) struct MarkedFolder {
     is_raised: AtomicBool,
     /// Held while the marks are written.
     writing: Mutex<()>,
+    /// The file of marks, once it is [locked](Self::lock).
+    lock: Option<File>,
 }
 
 impl MarkedFolder {
@@ -86,7 +88,20 @@ impl MarkedFolder {
             read => check_marks(dir, &read.with_context(|| format!("cannot read {name}"))?)?,
         };
         let is_raised = (found.formats == Marks::new(FORMATS).formats).into();
-        Ok(Self { dir: dir.into(), found, is_raised, writing: Mutex::default() })
+        Ok(Self { dir: dir.into(), found, is_raised, writing: Mutex::default(), lock: None })
+    }
+
+    /// Keeps out nodes on other machines. NFS passes a file's lock to its server, and not a folder's.
+    /// The marks are only ever written in place, so their file lasts as long as the folder.
+    pub fn lock(&mut self) -> Result<()> {
+        self.lock = File::options().write(true).open(self.dir.join(FILE)).ok();
+        ensure!(
+            !matches!(self.lock.as_ref().map(File::try_lock), Some(Err(TryLockError::WouldBlock))),
+            "another node is using the data folder {}, perhaps from another machine; stop it, or \
+             choose another folder",
+            self.dir.display()
+        );
+        Ok(())
     }
 
     fn renew(&self) -> io::Result<()> {
@@ -231,6 +246,16 @@ mod tests {
         assert_eq!(folder.catalog_format(), halocline_catalog::FORMAT);
         assert!(MarkedFolder::open(dir.path()).unwrap().is_raised());
         assert_eq!(fs::metadata(&path).unwrap().ino(), inode);
+    }
+
+    /// On NFS, that lock is all that a node on another machine can see.
+    #[test]
+    fn a_folder_whose_marks_are_locked_is_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        let first = crate::node::prepare(dir.path()).unwrap();
+        first.raise().unwrap();
+        let refusal = crate::node::prepare(dir.path()).unwrap_err().to_string();
+        assert!(refusal.contains("another node is using"), "{refusal}");
     }
 
     #[test]

@@ -231,7 +231,8 @@ impl Options {
 
 /// Checks what a locked folder holds, before the node uses it.
 fn prepare(dir: &Path) -> Result<format::MarkedFolder> {
-    let folder = format::MarkedFolder::open(dir)?;
+    let mut folder = format::MarkedFolder::open(dir)?;
+    folder.lock()?;
     keep_private(dir);
     origin::check(dir)?;
     Ok(folder)

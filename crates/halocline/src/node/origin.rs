@@ -19,9 +19,7 @@ const FILE: &str = "origin";
 /// Tells the catalog if this node's folder is a copy. The caller has locked it.
 pub(super) fn check(dir: &Path) -> Result<()> {
     if !is_copy(dir) {
-        // A new stamp differs from any backup's, so a restore that skips equal files replaces it
-        // too. If the disk is full, the old one will do.
-        stamp(dir).ok();
+        renew(dir);
         return Ok(());
     }
     check_not_mixed(dir)?;
@@ -72,6 +70,12 @@ fn leave(dir: &Path, notice: Notice) -> Result<()> {
     let made = if path.exists() { Ok(()) } else { File::create(&path).map(drop) };
     let written = made.and_then(|()| File::open(dir)?.sync_all());
     written.with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Stamps an original afresh. A new stamp differs from any backup's, so a restore that skips equal
+/// files replaces it too. If the disk is full, the old one will do.
+pub(crate) fn renew(dir: &Path) {
+    stamp(dir).ok();
 }
 
 /// Makes a folder count as the original.

@@ -48,6 +48,8 @@ impl Doomed {
         join_all(self.bricks.iter().map(read)).await;
         assert_eq!(lab.verify(sea).await.bricks_lost, lost.len() as u64);
         eventually("status shows it", async || lab.status().await.losses_tolerable == 0).await;
+        let is_said = async || lab.command("status").await.unwrap().contains("may be unreadable");
+        eventually("it says that cells are out of reach", is_said).await;
     }
 
     /// `reach` gives the cells whose results depend on a lost brick.

@@ -20,9 +20,13 @@ struct SmallDisk(PathBuf);
 
 impl SmallDisk {
     fn mount(path: PathBuf) -> Self {
-        fs::create_dir(&path).unwrap();
+        Self::mount_with(path, "size=48m")
+    }
+
+    fn mount_with(path: PathBuf, options: &str) -> Self {
+        fs::create_dir_all(&path).unwrap();
         let mut mount = Command::new("mount");
-        let output = mount.args(["-t", "tmpfs", "-o", "size=48m", "tmpfs"]).arg(&path).output();
+        let output = mount.args(["-t", "tmpfs", "-o", options, "tmpfs"]).arg(&path).output();
         let output = output.unwrap();
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         Self(path)
@@ -114,4 +118,17 @@ async fn a_full_cluster_refuses_writes_and_can_still_be_emptied() {
     let room = async || lab.client.usage().await.unwrap().room_bytes;
     eventually("the leader knows", async || room().await > 2 * arrays[0].info.bytes).await;
     lab.check_copies(&lab.compute(&arrays[0], &smooth(2), "soft").await).await;
+}
+
+#[tokio::test]
+async fn a_disk_with_no_inodes_left_counts_as_full_and_is_named() {
+    let folder = Folder::new().await;
+    let disk = SmallDisk::mount_with(folder.path().join("node0"), "size=48m,nr_inodes=100");
+    let lab = folder.start("--nodes 1 --copies 1").await;
+    let spare = rustix::fs::statvfs(&disk.0).unwrap().f_favail - 8;
+    (0..spare).for_each(|name| fs::write(disk.0.join(format!(".{name}")), "").unwrap());
+    let is_named = async || lab.command("status").await.unwrap().contains("too few inodes");
+    eventually("the status names the cause", is_named).await;
+    assert_eq!(lab.client.usage().await.unwrap().room_bytes, 0);
+    drop(disk);
 }

@@ -141,3 +141,20 @@ async fn a_cancelled_job_never_commits() {
     assert_eq!(lab.end(job).await.state, JobState::Cancelled);
     assert_eq!(lab.current("out").await, Ok(1));
 }
+
+/// The job is an open upload, which runs for as long as is needed.
+#[tokio::test]
+async fn a_wait_outlasts_crashes_that_are_further_apart_than_its_time_for_retries() {
+    const RETRIES: Duration = Duration::from_secs(10);
+    let mut lab = Lab::start("--nodes 1 --copies 1").await;
+    let id = lab.start_upload("sea", &sea(1)).await.unwrap().job.id;
+    let client = lab.client.clone().with_retry_timeout(RETRIES);
+    let waiter = tokio::spawn(async move { client.job(id, 3 * RETRIES).await });
+    for well_for in [RETRIES / 10, RETRIES + RETRIES / 10] {
+        tokio::time::sleep(well_for).await;
+        lab.kill(&[0]).await;
+        lab.up("").await;
+    }
+    lab.client.cancel(id).await.unwrap();
+    assert_ne!(waiter.await.unwrap().unwrap().state, JobState::Running);
+}

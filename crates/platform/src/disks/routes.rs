@@ -176,7 +176,8 @@ impl Disk for Disks {
         let measure = |(_, disk): Numbered| disk.device().ok().zip(disk.space().ok());
         let devices = BTreeMap::from_iter(self.in_use().into_iter().filter_map(measure));
         let sum = |part: fn(&Space) -> u64| devices.values().map(part).sum();
-        Ok(Space { total: sum(|it| it.total), free: sum(|it| it.free) })
+        let lacks_inodes = devices.values().any(|it| it.lacks_inodes);
+        Ok(Space { total: sum(|it| it.total), free: sum(|it| it.free), lacks_inodes })
     }
 
     fn device(&self) -> io::Result<u64> {

@@ -70,6 +70,15 @@ fn direct(file: fs::File) -> io::Result<fs::File> {
     Ok(file)
 }
 
+/// Has btrfs write a folder's new files in place. The catalog keeps room for a full disk by writing
+/// zeros, which keeps none where every write is a copy.
+#[cfg(target_os = "linux")]
+fn write_in_place(dir: &Path) -> io::Result<()> {
+    use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
+    let dir = fs::File::open(dir)?;
+    Ok(ioctl_setflags(&dir, ioctl_getflags(&dir)? | IFlags::NOCOW)?)
+}
+
 fn stat_of(metadata: fs::Metadata) -> io::Result<Stat> {
     let modified = metadata.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default();
     Ok(Stat { id: metadata.ino(), size: metadata.len(), modified_ms: modified.as_millis() as u64 })
@@ -113,9 +122,15 @@ impl Disk for Folder {
 
     fn create_dir(&self, path: &str) -> io::Result<()> {
         match fs::create_dir(self.path(path)?) {
-            Err(cause) if cause.kind() == ErrorKind::AlreadyExists => Ok(()),
-            outcome => outcome,
+            Err(cause) if cause.kind() == ErrorKind::AlreadyExists => {}
+            outcome => outcome?,
         }
+        #[cfg(target_os = "linux")]
+        if path == crate::CATALOG_FOLDER {
+            // Other file systems refuse the flag.
+            write_in_place(&self.path(path)?).ok();
+        }
+        Ok(())
     }
 
     fn list(&self, path: &str) -> io::Result<Vec<String>> {
@@ -156,7 +171,11 @@ impl Disk for Folder {
 
     fn space(&self) -> io::Result<Space> {
         let stats = rustix::fs::fstatvfs(&self.handle)?;
-        Ok(Space { total: stats.f_blocks * stats.f_frsize, free: stats.f_bavail * stats.f_frsize })
+        // A few are kept back for the catalog. A file system that makes them as it goes lists none.
+        let lacks_inodes =
+            stats.f_files > 0 && stats.f_favail < (stats.f_files / 64).clamp(32, 4096);
+        let free = if lacks_inodes { 0 } else { stats.f_bavail * stats.f_frsize };
+        Ok(Space { total: stats.f_blocks * stats.f_frsize, free, lacks_inodes })
     }
 }
 

@@ -271,7 +271,7 @@ impl Disk for Mount {
     fn space(&self) -> io::Result<Space> {
         let state = self.state()?;
         let total = state.faults.capacity.unwrap_or(ROOMY_BYTES);
-        Ok(Space { total, free: total.saturating_sub(state.tree.used()) })
+        Ok(Space { total, free: total.saturating_sub(state.tree.used()), lacks_inodes: false })
     }
 }
 

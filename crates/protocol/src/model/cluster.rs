@@ -125,6 +125,9 @@ pub struct Node {
     /// Those of its several disks that it goes on without.
     #[serde(default)]
     pub failed_disks: Vec<FailedDisk>,
+    /// Whether one of its disks is running out of inodes, and so counts as full.
+    #[serde(default)]
+    pub lacks_inodes: bool,
 }
 
 /// One of a node's disks that has failed.

@@ -19,7 +19,7 @@ fn used_and_unused(machine: &Machine) -> (&Drive, &Drive) {
 }
 
 fn used_bytes(drive: &Drive) -> u64 {
-    let Space { total, free } = drive.mount().space().unwrap();
+    let Space { total, free, .. } = drive.mount().space().unwrap();
     total - free
 }
 

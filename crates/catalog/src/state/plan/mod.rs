@@ -90,7 +90,7 @@ impl State {
         let disks: Vec<_> = live.collect();
         let used = disks.iter().map(|(id, disk)| (*id, disk.total.saturating_sub(disk.free)));
         let sizes = &Sizes::new(self, used.collect());
-        let queue = |(id, Space { free, total }): (NodeId, Space)| {
+        let queue = |(id, Space { free, total, .. }): (NodeId, Space)| {
             let margin = (total / 16).min(MARGIN_BYTES);
             let room = if cannot_fill(id) { 0 } else { free.saturating_sub(margin) };
             (id, Queue { sizes, sets: Vec::new(), bytes: 0, room })

@@ -115,8 +115,12 @@ fn a_move_becomes_the_repair_of_a_member_that_is_lost() {
 #[test]
 fn a_move_to_a_disk_that_has_filled_is_called_off() {
     let (mut state, _) = moving();
-    let space =
-        |id| (NodeId(id), Space { free: if id == 4 { 0 } else { 1 << 40 }, total: 1 << 40 });
+    let space = |id| {
+        (
+            NodeId(id),
+            Space { free: if id == 4 { 0 } else { 1 << 40 }, total: 1 << 40, lacks_inodes: false },
+        )
+    };
     for _ in 0..2 {
         state.run(change::ChangeReplicas(state.plan((1..=6).map(space), |_| false, 0))).unwrap();
     }
@@ -128,7 +132,12 @@ fn versions_that_share_their_bricks_need_room_for_one() {
     let mut state = State::with_nodes(6);
     (0..50).for_each(|_| drop(state.create("a", &[[1, 2, 3]])));
     state.order(3, DesiredState::Drain, &[]).unwrap();
-    let space = |id| (NodeId(id), Space { free: if id > 3 { 2000 } else { 1600 }, total: 2000 });
+    let space = |id| {
+        (
+            NodeId(id),
+            Space { free: if id > 3 { 2000 } else { 1600 }, total: 2000, lacks_inodes: false },
+        )
+    };
     state.run(change::ChangeReplicas(state.plan((1..=6).map(space), |_| false, 0))).unwrap();
     assert_eq!(state.replica_states(4), [Arriving]);
 }
@@ -146,7 +155,7 @@ fn an_array_of_many_appends_needs_room_for_what_it_does_not_share() {
         }
         state.order(3, DesiredState::Drain, &[]).unwrap();
         // Other data takes most of each disk.
-        let space = |id| (NodeId(id), Space { free: 10_000, total: 100_000 });
+        let space = |id| (NodeId(id), Space { free: 10_000, total: 100_000, lacks_inodes: false });
         state.run(change::ChangeReplicas(state.plan((1..=6).map(space), |_| false, 0))).unwrap();
         assert_eq!(state.replica_states(4), arriving);
     }

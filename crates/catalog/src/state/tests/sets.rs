@@ -30,7 +30,7 @@ impl State {
     pub(super) fn repairs(&mut self, silent: &[u64]) -> Vec<Step> {
         self.clock_ms += 60_000;
         let live = self.active_nodes().filter(|(id, _)| !silent.contains(&id.0));
-        let space = Space { free: 1 << 50, total: 1 << 50 };
+        let space = Space { free: 1 << 50, total: 1 << 50, lacks_inodes: false };
         let steps = self.plan(live.map(|(id, _)| (id, space)), |_| false, self.clock_ms);
         steps.iter().for_each(|&step| self.take_step(step));
         steps

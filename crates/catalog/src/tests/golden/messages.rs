@@ -371,6 +371,7 @@ impl Reads {
 
 fn status(state: &State) -> Status {
     let node = NodeStatus {
+        lacks_inodes: true,
         failed_disks: vec![crate::FailedDisk { dir: "/b".into(), fault: "broken".into() }],
         peer: state.peer(NODE),
         info: state.node_info(NODE).clone(),

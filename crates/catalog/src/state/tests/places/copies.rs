@@ -85,7 +85,11 @@ fn a_lost_or_damaged_place_gets_copies_if_the_free_nodes_are_full() {
         }
         let is_full = |node: NodeId| node.0 >= 6;
         for _ in 0..5 {
-            let space = |node| Space { free: u64::from(!is_full(node)) << 40, total: 1 << 41 };
+            let space = |node| Space {
+                free: u64::from(!is_full(node)) << 40,
+                total: 1 << 41,
+                lacks_inodes: false,
+            };
             let live = state.active_nodes().map(|(id, _)| (id, space(id)));
             state.plan(live, is_full, 0).into_iter().for_each(|step| state.take_step(step));
             (1..=5).for_each(|node| drop(state.run(state.filling_done(node)).unwrap()));

@@ -178,7 +178,11 @@ impl Trial {
             }
         }
         let is_full = |node| self.full.contains(&node);
-        let space = |node| Space { free: u64::from(!is_full(node)) << 40, total: 1 << 41 };
+        let space = |node| Space {
+            free: u64::from(!is_full(node)) << 40,
+            total: 1 << 41,
+            lacks_inodes: false,
+        };
         let live = self.active().into_iter().filter(|node| !self.silent.contains(node));
         let steps = self.state.plan(live.map(|it| (it, space(it))), is_full, self.state.clock_ms);
         for &step in &steps {
