@@ -18,7 +18,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [The shape of the engine](engine-shape.md) | Five parts over one shared node, with imports one way |
 | [The shape of the worker](worker-shape.md) | A pass with no I/O, one maker for each kind of stage, and one plan for each brick |
 | [A fourth copy](fourth-copy.md) | No |
-| [Slow nodes](pace.md) | They get less of a new array |
+| [Slow nodes](pace.md) | They once got less of a new array. Now only nodes with small disks do |
 | [Orders to many nodes](squads.md) | Through at most 32 relays |
 | [Crowds of nodes, clients and versions](crowds.md) | Heartbeats at a fixed total rate, and lists in pages |
 | [Overload](overload.md) | Timeouts stretch when many peers are slow |

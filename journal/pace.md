@@ -33,3 +33,18 @@ terabytes can follow.
 
 **Wrong guess.** We took the slow VM for a slow machine. Twenty minutes later it was ordinary, all twelve were between 92% and 109%, and both
 arrays were dealt evenly. Yet some node still took 1.5 to 2 times the median in most jobs, a different one each time. Only a spare copy can help with that.
+
+## Removed in 0.6.0
+
+**Problem.** On twelve machines of four cores, nodes held 4.5 to 12 GB of one array, by their pace while it was made. The node with the most was often the slowest in later jobs.
+The wrong guess above had been the warning: a rented machine's speed changes within minutes, and an archive stays for years. The simulator shows it too. One job with a disk at a fifth of its rate left that node with almost none of the next array, although the disk had recovered.
+
+| Option | Judgement |
+|---|---|
+| Average the pace over more jobs | It would still weigh a lasting thing by a passing one, and would keep the trials, which exist only to let a node back |
+| Equal shares | The fastest for jobs, but the smallest disk fills first |
+| Shares in proportion to the disks | One node with four times the disk would have four times the work, and every job would wait for it |
+| **In proportion, up to the median node's disks** | Equal nodes get equal shares, and small ones fill no sooner than the median one |
+
+A node registers the size of its disks, and the catalog's moves use the same shares. The code that handed a slow node's places to its neighbours now does so for a small one.
+The measure of pace, its moving average and the trials are gone. So is the 20 to 30% that the table above gained where some nodes are always slow: moving work within a job must win that back.

@@ -11,7 +11,6 @@ const CONDITIONS = [
   "silent",
   "suspect",
   "full",
-  "slow",
   "leaving",
   "draining",
   "drained",
@@ -46,7 +45,7 @@ function condition(node) {
   if (!node.alive) return "silent";
   if (node.suspicion) return "suspect";
   if (node.phase !== "serving") return node.phase;
-  return fullness(used(node)) === "bad" ? "full" : node.pace < 75 ? "slow" : "serving";
+  return fullness(used(node)) === "bad" ? "full" : "serving";
 }
 
 /** @param {Member[] | undefined} nodes */
@@ -81,7 +80,6 @@ function row(node) {
     el("b", {}, host(node.url)),
     badge(condition(node)),
     node.leader ? "leader" : node.voter ? "voter" : "",
-    `${node.pace}%`,
     size(node.stored_bytes),
     size(node.free_bytes),
     meter(used(node), fullness(used(node))),
@@ -107,7 +105,7 @@ export function nodesPage({ params, signal }) {
       `${node.url} ${node.id} ${condition(node)}`.includes(wanted),
     );
     found.sort((a, b) => CONDITIONS.indexOf(condition(a)) - CONDITIONS.indexOf(condition(b)));
-    const headings = ["Node", "State", "Catalog", "Pace ", "Stored ", "Free ", "Disk", "Id"];
+    const headings = ["Node", "State", "Catalog", "Stored ", "Free ", "Disk", "Id"];
     refresh(
       list,
       table(headings, found.slice(0, MOST_ROWS).map(row)),

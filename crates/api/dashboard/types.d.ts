@@ -37,7 +37,6 @@ interface Member {
   leader: boolean;
   phase: string;
   suspicion: { job: number | null; set_aside: boolean } | null;
-  pace: number;
   stored_bytes: number;
   free_bytes: number;
   total_bytes: number;

@@ -9,7 +9,7 @@ mod scrutiny;
 mod shutdown;
 mod space;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
@@ -22,9 +22,9 @@ use tokio::{
 };
 
 use crate::{
-    Attempts, Config, DesiredState, Directives, Holdings, Inquiry, Job, LabelsRef, Listing,
-    Located, Member, Outcome, Precedent, Racks, ReplicaSetId, Sites, Stats, Status, Submission,
-    USUAL_PACE, User, Verdict, Version,
+    Attempts, Config, DesiredState, Directives, FULL_SHARE, Holdings, Inquiry, Job, LabelsRef,
+    Listing, Located, Member, Outcome, Precedent, Racks, ReplicaSetId, Sites, Stats, Status,
+    Submission, User, Verdict, Version,
     node::LocalNode,
     state::{Step, Write, change},
     timeouts,
@@ -133,7 +133,7 @@ impl Catalog {
     /// A new leader cannot yet tell which nodes are down, so this waits a while for it to find out.
     pub async fn sites(&self, placement_key: Option<Digest>) -> Result<Sites> {
         let (members, started) = (&self.view().members, Instant::now());
-        let SiteFacts { roster, paces, last_try, .. } = loop {
+        let SiteFacts { roster, shares, last_try, .. } = loop {
             let facts = self.read(read::Sites { since: members.stamp(), placement_key }).await?;
             if !facts.is_unsure || started.elapsed() > timeouts::REQUEST {
                 break facts;
@@ -142,17 +142,11 @@ impl Catalog {
         };
         members.update(roster);
         let members = members.list();
-        let pace = |peer: &Peer| paces.get(&peer.id).copied().unwrap_or(USUAL_PACE);
+        let share = |peer: &Peer| shares.get(&peer.id).copied().unwrap_or(FULL_SHARE);
         let willing = members.iter().filter(|member| member.takes_data());
         let racks = Racks::for_replicas(willing.clone().enumerate(), self.copies() as usize);
-        let (nodes, paces) = willing.map(|it| (it.peer.clone(), pace(&it.peer))).unzip();
-        Ok(Sites { nodes, paces, racks, last_try })
-    }
-
-    /// Each member's [pace](crate::NodeStatus::pace).
-    pub async fn paces(&self) -> Result<BTreeMap<NodeId, u16>> {
-        let since = self.view().members.stamp();
-        Ok(self.read(read::Sites { since, placement_key: None }).await?.paces)
+        let (nodes, shares) = willing.map(|it| (it.peer.clone(), share(&it.peer))).unzip();
+        Ok(Sites { nodes, shares, racks, last_try })
     }
 
     /// The catalog's clock, which counts how long the catalog has had a leader. Unlike the date, it

@@ -95,7 +95,7 @@ pub async fn status(State(api): State<Api>, Query(asking): Query<Asking>) -> Rep
             job: it.job.map(|job| job.0),
             set_aside: it.sanction == Sanction::SetAside,
         }),
-        pace: node.pace,
+        pace: 100,
         stored_bytes: node.stored_bytes,
         free_bytes: node.free_bytes,
         total_bytes: node.total_bytes,

@@ -144,12 +144,10 @@ fn add_cluster(registry: &mut Registry, status: &Status) {
     }
     let writes = ConstCounter::new(status.catalog_writes);
     registry.register("catalog_writes", "Entries in the catalog's log", writes);
-    let (alive, pace) = (Family::<_, Gauge>::default(), Family::<_, Gauge>::default());
+    let alive = Family::<_, Gauge>::default();
     for node in &status.nodes {
         let labels = [("node", node.peer.id.to_string())];
         alive.get_or_create(&labels).set(node.alive.into());
-        pace.get_or_create(&labels).set(node.pace.into());
     }
     registry.register("node_alive", "Whether a node is known to be able to serve", alive);
-    registry.register("node_pace", "A node's speed, in percent of the median node's", pace);
 }

@@ -82,7 +82,6 @@ impl Service {
                     Duration::from_millis(until_ms.saturating_sub(self.clock_ms()))
                 }),
                 suspicion: state.suspicion(id),
-                pace: state.pace(id),
                 stored_bytes: state.stored_bytes(id),
                 free_bytes: heartbeat.free_bytes,
                 total_bytes: heartbeat.total_bytes,

@@ -105,10 +105,12 @@ impl Service {
     fn sites(&self, state: &State, read: read::Sites) -> SiteFacts {
         let is_unknown = |id| id != self.link.me.id && self.liveness.lock().is_unknown(id);
         let last_try = read.placement_key.and_then(|placement_key| state.last_try(placement_key));
+        let share = state.data_shares();
+        let shares = state.staying().map(|id| (id, share(id)));
         SiteFacts {
             is_unsure: state.active_nodes().any(|(id, _)| is_unknown(id)),
             roster: self.roster(state, read.since),
-            paces: state.active_nodes().map(|(id, _)| (id, state.pace(id))).collect(),
+            shares: shares.filter(|&(_, share)| share < crate::FULL_SHARE).collect(),
             last_try: last_try.map(|(layout, placement)| (layout.clone(), placement)),
         }
     }

@@ -319,8 +319,6 @@ pub enum Outcome {
         /// The stripes that some of them form, in place of having copies.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         stripes: Vec<Stripe>,
-        /// What the job showed of some nodes' [`pace`](crate::NodeStatus::pace).
-        paces: Vec<(NodeId, u16)>,
         /// The live nodes that could not take some copy. See [`Custody`](crate::Custody).
         #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
         unable: BTreeSet<NodeId>,

@@ -7,13 +7,17 @@ use crate::Racks;
 /// The number by which a hash knows [`Op::Generate`].
 const GENERATE_VARIANT: u32 = 2;
 
+/// The share of the data that a node keeps whose disks are about as large as the median node's, or
+/// larger. A node with more than that would make every job wait for it.
+pub const FULL_SHARE: u16 = 100;
+
 /// Where new cells may go.
 #[derive(Clone, Debug)]
 pub struct Sites {
     /// The nodes that take data, sorted by id.
     pub nodes: Vec<Peer>,
-    /// The [`pace`](crate::NodeStatus::pace) of each.
-    pub paces: Vec<u16>,
+    /// How much each is to keep, up to a [`FULL_SHARE`].
+    pub shares: Vec<u16>,
     /// Their racks, by their places in `nodes`.
     pub racks: Racks<usize>,
     /// Where the last job with the same [`placement_key`] put them, while its work or its version

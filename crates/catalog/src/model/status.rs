@@ -1,14 +1,9 @@
 //! The cluster's health, as the leader sees it.
 
-use std::{collections::BTreeMap, fmt, time::Duration};
+use std::{collections::BTreeMap, fmt, num::NonZeroU64, time::Duration};
 
 use halocline_core::{JobId, Peer};
 use serde::{Deserialize, Serialize};
-
-/// The [`NodeStatus::pace`] of the median node, and of one that has not been measured.
-pub const USUAL_PACE: u16 = 100;
-/// A node at this pace or better keeps its full share, so noise changes no replica set.
-pub const FULL_PACE: u16 = 90;
 
 /// The cluster's health.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,6 +83,9 @@ pub struct NodeInfo {
     /// Its [`Config::mounts`](crate::Config::mounts).
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub mounts: BTreeMap<String, String>,
+    /// The size of its disks, unless its release did not say. It sets the node's share of the data.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub capacity: Option<NonZeroU64>,
 }
 
 /// The repair and moving that is left.
@@ -181,8 +179,6 @@ pub struct NodeStatus {
     pub reserved_for: Option<Duration>,
     /// Whether it has been caught miscalculating.
     pub suspicion: Option<crate::Suspicion>,
-    /// Its speed in recent large jobs, in percent of the median node's.
-    pub pace: u16,
     /// The size of the replica sets that it keeps, or is copying.
     pub stored_bytes: u64,
     /// The free space that it last reported, or 0.

@@ -97,6 +97,7 @@ impl LocalNode {
         config.check()?;
         let host = config.advertise.rsplit_once(':').map(|(host, _)| host);
         let volume = Digest::of_value(&(host, platform.disk.device()?)).number() as u64;
+        let space = platform.disk.space().unwrap_or_default();
         let link = Arc::new(Link::open(platform, config).await?);
         let seat = Arc::new(Seat::open(link.clone()).await?);
         let node = Arc::new(Self {
@@ -109,7 +110,7 @@ impl LocalNode {
             contact: Mutex::default(),
             shutdown: SetOnce::new(),
             leadership: Leadership::default(),
-            space: Mutex::default(),
+            space: Mutex::new((space, space)),
             failed_disks: Mutex::default(),
             jobs: Mutex::default(),
             volume,
@@ -235,7 +236,8 @@ impl LocalNode {
         link.attempt.store(attempt, Relaxed);
         let (rack, retention) = (link.config.rack.clone(), Some(link.config.retention));
         let mounts = link.config.mounts.clone();
-        let info = NodeInfo { rack, release: RELEASE.into(), retention, mounts };
+        let capacity = self.space.lock().0.total.try_into().ok();
+        let info = NodeInfo { rack, release: RELEASE.into(), retention, mounts, capacity };
         let (peer, copies, tenure) = (link.me.clone(), link.config.copies, link.tenure());
         change::Register { peer, attempt, copies, info, tenure, is_copy: false }
     }

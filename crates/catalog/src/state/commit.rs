@@ -39,7 +39,7 @@ impl State {
             Outcome::Fail { error, unfinished } => {
                 self.end(id, JobState::Failed { error, unfinished }, wall_ms);
             }
-            Outcome::Commit { shards, stripes, paces, unable } => {
+            Outcome::Commit { shards, stripes, unable } => {
                 match self.check_commit(id, &shards, &stripes) {
                     Err(refusal) => self.fail(id, refusal, wall_ms),
                     Ok(()) => {
@@ -49,7 +49,6 @@ impl State {
                             return Ok(Verdict::Stale(stale));
                         }
                         self.commit(id, &shards, stripes, unable, wall_ms);
-                        self.note_paces(&paces);
                     }
                 }
             }

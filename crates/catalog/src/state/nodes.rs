@@ -11,12 +11,13 @@ use serde::{Deserialize, Serialize};
 
 use super::{State, change::Register, holdings::Discards};
 use crate::{
-    DesiredState, Input, NodeInfo, ReplicaSetId, ReplicaState, USUAL_PACE,
+    DesiredState, FULL_SHARE, Input, NodeInfo, ReplicaSetId, ReplicaState,
     tenure::{Tenure, superseded},
 };
 
-/// No pace below this comes of bad luck.
-const SICK_PACE: u16 = 40;
+/// A node with this percentage of the median capacity keeps a full share, so that disks which differ
+/// a little change no replica set.
+const NEARLY_FULL_SHARE: u16 = 90;
 
 /// How many retired nodes that keep no data are remembered. The leader greets their addresses, in
 /// case they come back.
@@ -35,9 +36,6 @@ pub(crate) struct NodeRecord {
     pub tenure: Tenure,
     #[serde(rename = "course")]
     pub desired_state: DesiredState,
-    /// A moving average of its pace minus the usual pace.
-    #[serde(rename = "lead")]
-    pace_offset: i16,
     /// The roster's stamp when its desired state was last set.
     #[serde(rename = "steered_at")]
     pub(super) desired_state_stamp: u64,
@@ -198,21 +196,18 @@ impl State {
         }
     }
 
-    /// Gives each new measure a fifth of the weight, so that one unlucky job counts for little. A
-    /// node that has fallen sick, or has recovered, shows that at once.
-    pub(super) fn note_paces(&mut self, paces: &[(NodeId, u16)]) {
-        let offset = |pace: u16| pace as i16 - USUAL_PACE as i16;
-        for &(id, pace) in paces {
-            self.nodes.entry(id).and_modify(|node| {
-                let is_sick = node.pace_offset.min(offset(pace)) < offset(SICK_PACE);
-                node.pace_offset += (offset(pace) - node.pace_offset) / if is_sick { 1 } else { 5 };
-            });
+    /// How much of the data each node is to keep: its capacity in percent of the median node's, up
+    /// to a [`FULL_SHARE`].
+    pub fn data_shares(&self) -> impl Fn(NodeId) -> u16 {
+        let capacity = |id| self.nodes[&id].info.capacity;
+        let mut capacities = Vec::from_iter(self.staying().filter_map(capacity));
+        capacities.sort_unstable();
+        let median = capacities.get(capacities.len() / 2).copied();
+        move |id| {
+            let Some((own, median)) = capacity(id).zip(median) else { return FULL_SHARE };
+            let share = f64::from(FULL_SHARE) * own.get() as f64 / median.get() as f64;
+            if share < f64::from(NEARLY_FULL_SHARE) { share.ceil() as u16 } else { FULL_SHARE }
         }
-    }
-
-    /// See [`NodeStatus::pace`](crate::NodeStatus::pace).
-    pub fn pace(&self, id: NodeId) -> u16 {
-        USUAL_PACE.saturating_add_signed(self.nodes[&id].pace_offset)
     }
 
     /// Every node on record, retired or not.

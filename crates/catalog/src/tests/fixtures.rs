@@ -78,7 +78,7 @@ pub fn commit(shards: impl IntoIterator<Item = Vec<Receipt>>) -> Outcome {
         )
     };
     let shards = (0..).zip(shards).map(shard).collect();
-    Outcome::Commit { shards, stripes: Vec::new(), paces: Vec::new(), unable: [].into() }
+    Outcome::Commit { shards, stripes: Vec::new(), unable: [].into() }
 }
 
 pub fn ended(verdict: Verdict) -> Job {

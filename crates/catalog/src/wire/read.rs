@@ -161,7 +161,8 @@ pub(crate) struct SiteFacts {
     /// True if the leader is so new that it cannot yet tell whether every node is up.
     pub is_unsure: bool,
     pub roster: super::Roster,
-    pub paces: BTreeMap<NodeId, u16>,
+    /// The nodes that are to keep less than a [full share](crate::FULL_SHARE).
+    pub shares: BTreeMap<NodeId, u16>,
     pub last_try: Option<(Layout, Placement)>,
 }
 

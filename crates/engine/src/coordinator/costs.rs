@@ -19,8 +19,6 @@ pub struct Costs {
     /// Each node's last report of each run.
     pub reports: BTreeMap<(RunId, NodeId), Report>,
     pub times: Times,
-    /// The paces of the nodes that were slow at the end of a stage.
-    pub slow_paces: BTreeMap<NodeId, u16>,
     started: Instant,
     /// How long the job waited for its turn.
     pub queued: Duration,
@@ -34,7 +32,6 @@ impl Costs {
             account,
             reports: BTreeMap::new(),
             times: Times::default(),
-            slow_paces: BTreeMap::new(),
             started: now,
             queued: Duration::ZERO,
             located: now,
@@ -90,12 +87,6 @@ impl Costs {
         let mut times: Vec<_> = times.collect();
         times.sort();
         times
-    }
-
-    /// What the latest run showed of its nodes' speeds. A slow node shows in any race.
-    pub fn paces(&self, is_fair_race: bool) -> Vec<(NodeId, u16)> {
-        let finishers = super::pace::measure(self.latest_reports().filter(|_| is_fair_race));
-        Vec::from_iter(BTreeMap::from_iter(finishers.into_iter().chain(self.slow_paces.clone())))
     }
 
     fn stats(&self, job: &Submission, [computed, reused, bricks_reused]: [u64; 3]) -> Stats {

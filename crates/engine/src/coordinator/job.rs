@@ -1,9 +1,6 @@
 //! Running one job's stages in turn, and committing the last.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::ControlFlow,
-};
+use std::{collections::BTreeMap, ops::ControlFlow};
 
 use halocline_catalog::{
     Catalog, Dispute, FinishedShard, Job, JobState, Located, Outcome, Precedent, Setback, Stats,
@@ -30,7 +27,6 @@ use super::{
     stage::{StageDriver, StageOutcome},
     stripes,
     tally::{Finished, Halt, Patience, Prospect, Stuck},
-    trials,
     turns::Turn,
 };
 use crate::{
@@ -84,8 +80,6 @@ pub struct JobDriver {
     failure: Option<Error>,
     /// The stripes that were planned for the output. None until its stage has first been tried.
     stripes: Option<Vec<Stripe>>,
-    /// Whether any node was put on [trial](trials) beside them.
-    has_trials: bool,
     /// The output's protection, which is chosen when its stage is first tried.
     choice: Option<Choice>,
     /// Where earlier work is. The job adds its own, for any later job to find.
@@ -109,7 +103,6 @@ impl JobDriver {
             started_over_from: 0,
             failure: None,
             stripes: None,
-            has_trials: false,
             choice: None,
             precedent: Precedent::default(),
         }
@@ -256,12 +249,9 @@ impl JobDriver {
         let earlier = Earlier::of(&local, &precedent, stage, &setup.spec);
         earlier.iter().for_each(|it| it.recall_voters(&mut setup, &self.arrays));
         let is_last = run.stage.index == self.last_stage();
-        let mut sick = BTreeSet::new();
         if is_last && self.wants_stripes() {
-            sick = trials::sick_among(&local, &stripes::fit_workers(&local, &setup.spec)).await;
-            self.has_trials = !sick.is_empty();
             setup.spec.stripes =
-                stripes::of_stage(&self.local, &setup, &self.arrays, earlier.as_ref(), &sick);
+                stripes::of_stage(&self.local, &setup, &self.arrays, earlier.as_ref());
             self.stripes = Some(setup.spec.stripes.iter().map(|it| it.stripe.clone()).collect());
             precedent::enlist_holders(&self.local, &mut setup, &self.arrays);
             // A job that is cancelled has no chance to say so later.
@@ -277,8 +267,7 @@ impl JobDriver {
             precedent::enlist_holders(&self.local, &mut setup, &self.arrays);
         }
         let (copies, uploaded) = (self.catalog().copies(), self.initial.uploaded.as_ref());
-        let mut plans = shards::plan(&setup, &self.arrays, copies, uploaded, earlier.as_ref());
-        trials::arrange(&mut plans, &sick);
+        let plans = shards::plan(&setup, &self.arrays, copies, uploaded, earlier.as_ref());
         let for_retries =
             if self.failure.is_some() { timeouts::SALVAGE_STUCK } else { timeouts::STAGE_STUCK };
         // The work may only be long, so this doubles with each attempt that has been spent.
@@ -287,8 +276,7 @@ impl JobDriver {
             Patience { for_retries, for_silence, has_had_setback: self.budget.spent() > 0 };
         let may_resign = self.failure.is_none() && self.successors().next().is_some();
         let Self { local, job, arrays, roll, budget, observers, costs, .. } = self;
-        let driver =
-            StageDriver { local, job, arrays, budget, observers, costs, sick: &sick, may_resign };
+        let driver = StageDriver { local, job, arrays, budget, observers, costs, may_resign };
         driver.run(run, setup, plans, roll, patience).await
     }
 
@@ -319,9 +307,6 @@ impl JobDriver {
             shared_bytes: shard.sealed.shared_bytes,
             receipts: shard.holders.iter().map(|holder| holder.receipt).collect(),
         };
-        // Reused bricks and substitutes' copies would hide how fast each node computes.
-        let is_fair_race = self.costs.account.count(Counter::Substitutes) == 0
-            && shards.values().all(|shard| shard.sealed.reused.is_empty());
         let is_whole = |stripe: &&Stripe| stripe.shards().all(|index| shards.contains_key(&index));
         let stripes = Vec::from_iter(self.stripes.iter().flatten().filter(is_whole).cloned());
         let striped = stripes.iter().map(|stripe| stripe.members.len()).sum();
@@ -329,7 +314,6 @@ impl JobDriver {
         let outcome = Outcome::Commit {
             shards: shards.iter().map(|(&index, shard)| (index, record(shard))).collect(),
             stripes,
-            paces: self.costs.paces(is_fair_race),
             unable: shards.values().flat_map(|shard| &shard.unable).copied().collect(),
         };
         let mut stats =
@@ -534,7 +518,7 @@ impl JobDriver {
     /// Tells the workers and the clients that the job has ended. A worker that is not told drops the
     /// job when its lease ends, which is soon enough after a quick commit.
     pub fn announce_end(self, job: Box<Job>) {
-        let has_leftovers = self.has_trials || self.costs.account.count(Counter::Substitutes) > 0;
+        let has_leftovers = self.costs.account.count(Counter::Substitutes) > 0;
         let is_heavy = self.turn.is_some_and(|turn| turn.is_heavy);
         let was_quick = self.costs.located.elapsed() < timeouts::JOB_POLL && !is_heavy;
         if !was_quick || has_leftovers || !matches!(job.state, JobState::Committed(_)) {

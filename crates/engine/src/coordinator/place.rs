@@ -37,7 +37,7 @@ impl Coordinator {
     ) -> Result<(Layout, Placement)> {
         let (schema, stage) = (program.output.clone(), &program.stages[0]);
         let recipe = placement_key(program, base.map(|base| base.cells));
-        let Sites { nodes, paces, racks, last_try } =
+        let Sites { nodes, shares, racks, last_try } =
             self.local.catalog.sites(reuse.then_some(recipe)).await?;
         let (alive, copies) = (nodes.len(), self.local.catalog.copies() as usize);
         ensure!(
@@ -72,7 +72,7 @@ impl Coordinator {
                 true => layout.shards(&schema.region).into_iter().map(|it| (it, 1)).collect(),
                 false => layout.cells_by_shard(&schema.region),
             };
-            let dealer = Dealer { nodes, paces, racks, copies, first };
+            let dealer = Dealer { nodes, shares, racks, copies, first };
             (layout, dealer.place(&kept, &tried.unwrap_or_default(), sizes))
         });
         Ok(dealing.await)
@@ -97,7 +97,7 @@ impl Coordinator {
 struct Dealer {
     /// Sorted by id.
     nodes: Vec<Peer>,
-    paces: Vec<u16>,
+    shares: Vec<u16>,
     racks: Racks<usize>,
     copies: usize,
     /// Where on the ring of nodes to begin.
@@ -113,7 +113,7 @@ impl Dealer {
         tried: &Placement,
         mut sizes: BTreeMap<u32, u64>,
     ) -> Placement {
-        let Self { nodes, paces, racks, copies, first } = self;
+        let Self { nodes, shares, racks, copies, first } = self;
         let mut loads = vec![0; nodes.len()];
         let mut load = |replicas: Vec<Peer>, size: u64| {
             let place = |replica: &Peer| nodes.binary_search_by_key(&replica.id, |it| it.id).ok();
@@ -140,7 +140,7 @@ impl Dealer {
             groups.insert(shard, group);
         }
         let mut dealt = deal(sizes.clone(), loads.clone(), racks, *copies, *first);
-        super::pace::relieve(&mut dealt, &sizes, loads, paces, racks);
+        super::shares::relieve(&mut dealt, &sizes, loads, shares, racks);
 
         let peers = |group: Vec<usize>| group.into_iter().map(|node| nodes[node].clone()).collect();
         let new = groups.into_iter().chain(dealt).map(|(shard, group)| (shard, peers(group)));

@@ -24,7 +24,7 @@ pub struct ShardPlan {
     /// computed, no move would catch up with a client that writes each version on the last.
     pub heirs: Vec<Peer>,
     /// The stripe that it is in, until that dissolves. Its holder is then the first of the `voters`,
-    /// any other is on [trial](super::trials), and the stripe's keepers give the other votes.
+    /// and the stripe's keepers give the other votes.
     pub stripe: Option<Arc<StripePlan>>,
     /// If it is in a stripe, the nodes that have it from an earlier job. They are the first to
     /// take over from its holder.

@@ -56,8 +56,6 @@ pub struct StageDriver<'a> {
     pub budget: &'a mut Budget,
     pub observers: &'a mut Observers,
     pub costs: &'a mut Costs,
-    /// The nodes that are on [trial](super::trials).
-    pub sick: &'a BTreeSet<NodeId>,
     /// Whether another coordinator could take the job.
     pub may_resign: bool,
 }
@@ -157,7 +155,6 @@ impl<'a> StageDriver<'a> {
         let Polling { driver, tally, .. } = polling;
         driver.budget.note_progress(run, tally.headway());
         driver.costs.account.add(Counter::Substitutes, tally.substitutes());
-        driver.costs.slow_paces.extend(tally.speeds.slow_paces());
         tally.late_nodes().for_each(|peer| driver.costs.times.hear(peer, true));
         let (mut outvoted, mut has_dissent_over_totals) =
             (tally.outvoted(), tally.has_dissent_over_totals());
@@ -191,7 +188,6 @@ impl Polling<'_> {
         for peer in nodes {
             self.tally.meet(peer, local.peers.is_silent(peer, self.max_silence));
         }
-        self.driver.sick.iter().for_each(|&node| self.tally.speeds.put_on_trial(node));
         for group in FanOut::new(local.clone()).groups(nodes, self.max_silence) {
             self.assign(group, Duration::ZERO);
         }

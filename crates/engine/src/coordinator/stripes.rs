@@ -76,27 +76,23 @@ impl Draft {
 }
 
 /// Those of a stage's workers that can take data.
-pub fn fit_workers(local: &LocalNode, spec: &Spec) -> Vec<NodeId> {
+fn fit_workers(local: &LocalNode, spec: &Spec) -> Vec<NodeId> {
     let workers = BTreeSet::from_iter(spec.placement.nodes().iter().map(|peer| peer.id));
     fit_nodes(local, spec).into_iter().filter(|node| workers.contains(node)).collect()
 }
 
-/// The stripes of a stage that is about to start. The new ones are on those of its [`fit_workers`]
-/// that are not `sick`.
+/// The stripes of a stage that is about to start. The new ones are on those of its [`fit_workers`].
 pub fn of_stage(
     local: &LocalNode,
     StageSetup { spec, heirs, .. }: &StageSetup,
     arrays: &Arrays,
     earlier: Option<&Earlier>,
-    sick: &BTreeSet<NodeId>,
 ) -> Vec<StripePlan> {
     let (members, copies) = (local.catalog.members(), local.catalog.copies());
-    let (fit, mut nodes) = (fit_nodes(local, spec), fit_workers(local, spec));
-    nodes.retain(|node| !sick.contains(node));
+    let (fit, nodes) = (fit_nodes(local, spec), fit_workers(local, spec));
     let candidate = |index| {
         let replicas = spec.placement.replica_set(index, copies);
         let mut nodes = Vec::from_iter(replicas.members().iter().map(|it| it.id));
-        nodes.retain(|node| !sick.contains(node));
         earlier.iter().for_each(|earlier| earlier.narrow(index, &fit, &mut nodes));
         // Two voters of a striped source only borrow it, and would have nothing to relay.
         let most = nodes.iter().map(|&node| arrays.bytes_on(spec, index, node)).max();

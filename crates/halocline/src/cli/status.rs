@@ -61,16 +61,12 @@ fn is_passing(cause: &anyhow::Error) -> bool {
     cause.downcast_ref::<Error>().is_some_and(|cause| cause.kind == ErrorKind::Unavailable)
 }
 
-/// The dashboard uses the same.
-const SLOW_PACE: u16 = 75;
-
 fn nodes(status: &Status) -> String {
     let row = |node: &Node| {
         let state = match node.phase {
             _ if !node.alive => "silent",
             Phase::Joining | Phase::Serving if node.suspicion.is_some() => "suspect",
             Phase::Joining => "joining",
-            Phase::Serving if node.pace < SLOW_PACE => "slow",
             Phase::Serving => "alive",
             Phase::Draining => "draining",
             Phase::Drained => "drained",
@@ -89,17 +85,16 @@ fn nodes(status: &Status) -> String {
             state.into(),
             size(node.stored_bytes),
             size(node.free_bytes),
-            format!("{}%", node.pace),
             role.into(),
         ]
     };
-    let headings = ["NODE", "URL", "RACK", "RELEASE", "STATE", "KEEPS", "FREE", "PACE", "CATALOG"];
+    let headings = ["NODE", "URL", "RACK", "RELEASE", "STATE", "KEEPS", "FREE", "CATALOG"];
     headed(headings, status.nodes.iter().map(row).chain(status.dead_nodes.iter().map(dead)))
 }
 
-fn dead(node: &DeadNode) -> [String; 9] {
+fn dead(node: &DeadNode) -> [String; 8] {
     let rack = node.rack.as_deref().unwrap_or("-");
-    [&node.id, &node.url, rack, &node.release, "dead", "-", "-", "-", ""].map(String::from)
+    [&node.id, &node.url, rack, &node.release, "dead", "-", "-", ""].map(String::from)
 }
 
 /// What an operator must know about the nodes and disks that cannot serve.

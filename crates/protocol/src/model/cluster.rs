@@ -113,7 +113,8 @@ pub struct Node {
     pub suspicion: Option<Suspicion>,
     /// The data that it keeps, or is copying. A brick counts once for each version that has it.
     pub stored_bytes: u64,
-    /// Its speed in recent large jobs, in percent of the median node's. New arrays favour fast nodes.
+    /// Always 100. Clients before 0.6.0 refuse a node without it.
+    #[serde(default)]
     pub pace: u16,
     /// Free space on its disk.
     pub free_bytes: u64,

@@ -1,10 +1,13 @@
-//! Reruns on an array that has been stored again, with other chunks or another length.
+//! How arrays are laid out and placed.
 
+use std::time::Duration;
+
+use halocline_platform::sim::DiskFaults;
 use halocline_reference::Array;
 use halocline_sim::{Cluster, Setup};
 use serde_json::json;
 
-use crate::{committed, derive, play};
+use crate::{committed, cumsum, derive, play, stripes::locate};
 
 /// Each cell holds its own number, whatever the length and the chunks.
 fn numbered(steps: u64, chunk: u64) -> Array {
@@ -28,4 +31,29 @@ fn a_selection_is_right_whichever_layout_its_last_run_had() {
             }
         });
     }
+}
+
+#[test]
+fn an_array_is_spread_by_the_size_of_disks_and_not_by_an_earlier_job_s_speeds() {
+    const DISK_TIME: Duration = Duration::from_millis(20);
+    let (small, slow) = (3, 8);
+    let cluster = Cluster::new(Setup { nodes: 12, disk_time: DISK_TIME, ..Setup::new(0) });
+    for (node, machine) in cluster.machines.iter().enumerate() {
+        let capacity = Some(if node == small { 1 << 39 } else { 1 << 40 });
+        machine.drive().set_faults(DiskFaults { capacity, ..DiskFaults::default() });
+    }
+    play(&cluster, async |client, _| {
+        let (source, _) = committed(client, client.upload("a", numbered(6144, 8)).await).await;
+        cluster.machines[slow].set_disk_time(5 * DISK_TIME);
+        derive(client, &source, &cumsum()).await;
+        cluster.machines[slow].set_disk_time(DISK_TIME);
+
+        let (next, _) = committed(client, client.upload("c", numbered(3072, 8)).await).await;
+        let (placement, mut places) = (locate(&cluster, &next).await.placement, [0; 12]);
+        for replica in placement.shards().flat_map(|shard| placement.replicas(shard)) {
+            places[cluster.node_at(&replica.addr)] += 1;
+        }
+        let fair = |node| if node == small { 6..=7 } else { 12..=13 };
+        assert!((0..12).all(|node| fair(node).contains(&places[node])), "{places:?}");
+    });
 }

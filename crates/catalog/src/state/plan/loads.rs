@@ -9,7 +9,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 use halocline_core::NodeId;
 
 use crate::{
-    FULL_PACE, ReplicaSetId, USUAL_PACE,
+    ReplicaSetId,
     state::{State, names::Stored},
 };
 
@@ -21,14 +21,11 @@ const DONORS: usize = 4;
 /// A move must narrow a gap of this much of a fair load.
 const LEAST_GAP: f64 = 0.04;
 
-/// The fraction of all data that each staying node should keep. A slow one keeps less.
+/// The fraction of all data that each staying node should keep. One with small disks keeps less.
 pub fn share(state: &State) -> impl Fn(NodeId) -> f64 {
-    let weight = |node| match state.pace(node) {
-        FULL_PACE.. => f64::from(USUAL_PACE),
-        slow => f64::from(slow),
-    };
-    let total: f64 = state.staying().map(weight).sum();
-    move |node| weight(node) / total
+    let shares = state.data_shares();
+    let total: f64 = state.staying().map(|node| f64::from(shares(node))).sum();
+    move |node| f64::from(shares(node)) / total
 }
 
 /// The loads as they will be once every move is over, and every temporary set has reached its

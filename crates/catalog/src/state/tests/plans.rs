@@ -112,10 +112,13 @@ fn a_small_cluster_s_sets_are_split_until_its_new_nodes_have_their_share() {
 }
 
 #[test]
-fn a_slow_node_is_the_first_to_give_data_up() {
+fn a_node_with_small_disks_is_the_first_to_give_data_up() {
     let mut state = cluster(12);
     state.spread("a", 1);
-    (0..20).for_each(|_| state.note_paces(&[(NodeId(5), 50)]));
+    for (id, node) in &mut state.nodes {
+        node.info.capacity = if id.0 == 5 { 500 } else { 1000 + 10 * id.0 }.try_into().ok();
+    }
+    assert!((1..=12).all(|id| state.data_shares()(NodeId(id)) == if id == 5 { 47 } else { 100 }));
     state.add_nodes(13..=13);
     state.settle(&[]);
     assert!(state.places_of(NodeId(5)).len() <= 7);

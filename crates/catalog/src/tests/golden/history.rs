@@ -71,7 +71,13 @@ impl History {
     fn register(&mut self, id: u64) {
         let (rack, retention) = (Some(format!("rack {id}")), Some(<_>::default()));
         let mounts = [("/mnt/a/data".into(), "/mnt/a".into())].into();
-        let info = NodeInfo { rack, release: "0.1.0".into(), retention, mounts };
+        let info = NodeInfo {
+            rack,
+            release: "0.1.0".into(),
+            retention,
+            mounts,
+            capacity: (1 << 40).try_into().ok(),
+        };
         self.run(change::Register {
             peer: peer(id),
             attempt: id,
@@ -119,10 +125,7 @@ impl History {
     /// The second shard is on node 5 in place of node 4, which makes a temporary set.
     fn commit(&mut self, job: JobId) {
         let receipt = |id| Receipt { node: NodeId(id), incarnation: id };
-        let mut outcome = commit([[1, 2, 3], [2, 3, 5]].map(|ids| ids.map(receipt).to_vec()));
-        if let Outcome::Commit { paces, .. } = &mut outcome {
-            paces.push((NodeId(2), 50));
-        }
+        let outcome = commit([[1, 2, 3], [2, 3, 5]].map(|ids| ids.map(receipt).to_vec()));
         self.finish(job, outcome);
     }
 

@@ -311,7 +311,7 @@ impl Reads {
         let facts = read::SiteFacts {
             is_unsure: false,
             roster: roster(state),
-            paces: [(NODE, 90)].into(),
+            shares: [(NODE, 90)].into(),
             last_try: Some((state.open("sst", None).unwrap().layout.clone(), <_>::default())),
         };
         let inquiry = Inquiry { jobs: (1..9).map(JobId).collect(), since: Some(0) };
@@ -384,7 +384,6 @@ fn status(state: &State) -> Status {
         waits_for_nodes: vec![peer(2)],
         reserved_for: Some(Duration::from_secs(60)),
         suspicion: state.suspicion(NODE),
-        pace: 90,
         stored_bytes: 1,
         free_bytes: 2,
         total_bytes: 3,

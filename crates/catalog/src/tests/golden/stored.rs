@@ -72,8 +72,21 @@ fn every_field_that_a_release_stored_is_read() {
             } else {
                 encode(&decode::<Command>(&bytes).unwrap())
             };
+            drop_speeds(&mut stored);
             assert_holds(&tree(&written_again), &stored, &format!("{file}: {name}"));
         }
+    }
+}
+
+/// Removes the nodes' speeds, which releases before 0.6.0 stored and nothing uses now.
+fn drop_speeds(record: &mut Value) {
+    match record {
+        Value::Map(entries) => {
+            entries.retain(|(field, _)| !matches!(field.as_str(), Some("lead" | "paces")));
+            entries.iter_mut().for_each(|(_, value)| drop_speeds(value));
+        }
+        Value::Array(values) => values.iter_mut().for_each(drop_speeds),
+        _ => {}
     }
 }
 

@@ -39,7 +39,6 @@ use self::{headway::Headway, speeds::Speeds};
 pub use self::{
     headway::{Patience, Prospect, Stuck},
     receipts::Finished,
-    speeds::most_sick,
 };
 use super::{losses::Losses, roll::Roll, shards::ShardPlan};
 use crate::{

@@ -114,7 +114,6 @@ impl Tally<'_> {
         let shard = &self.shards[&index];
         let is_short = self.cited(shard).len() < self.copies_of(shard)
             || self.awaits_keeper(shard)
-            || self.awaits_holder(shard)
             || self.awaits_heir(shard);
         if is_short && shard.decision != Decision::Tied {
             self.open.insert(index);

@@ -17,7 +17,6 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use halocline_catalog::USUAL_PACE;
 use halocline_core::NodeId;
 use tokio::time::Instant;
 
@@ -68,11 +67,6 @@ const PROOF: f64 = 1.0;
 const CLEARLY_SLOW: f64 = 0.35;
 const BATCH: Duration = Duration::from_millis(20);
 const FEW_BRICKS: f64 = 8.0;
-/// A slow node keeps this percentage of its share of new arrays, so that its recovery will show.
-const LEAST_PACE: u16 = 10;
-
-/// A node passes its trial once it has worked for this many times as long as a rate is remembered.
-const TRIAL_LENGTH: f64 = 3.0;
 
 /// What is known of one node.
 #[derive(Default)]
@@ -97,16 +91,6 @@ struct Track {
     /// Since when it has seemed slow.
     doubted: Option<Instant>,
     lag: Option<Lag>,
-    trial: Option<Trial>,
-}
-
-/// How a node stands that an earlier job found slow. It counts as slow until it has passed.
-#[derive(Clone, Copy, PartialEq)]
-enum Trial {
-    Open,
-    Passed,
-    /// It has seemed slow again, if only for a moment, and with far less than a node's usual work.
-    Failed,
 }
 
 #[derive(Clone, Copy)]
@@ -119,8 +103,6 @@ struct Lag {
 
 /// What the median node shows. Times are in seconds.
 struct Usual {
-    /// Whether enough has been done to compare rates.
-    is_large: bool,
     rates: [Option<f64>; Resource::ALL.len()],
     /// The rates of the slowest node that [must be sound](worst_sound).
     low_rates: [Option<f64>; Resource::ALL.len()],
@@ -160,11 +142,6 @@ impl Speeds {
             stirred: now,
             are_in_step,
         }
-    }
-
-    /// See [`trials`](crate::coordinator::trials).
-    pub fn put_on_trial(&mut self, node: NodeId) {
-        self.tracks.entry(node).or_default().trial = Some(Trial::Open);
     }
 
     pub fn expect_report(&mut self, node: NodeId, due: Instant) {
@@ -241,16 +218,6 @@ impl Speeds {
                 };
                 Lag { pace, lost }
             });
-            if track.trial.is_some() && track.doubted.is_some() {
-                track.trial = Some(Trial::Failed);
-            }
-            if track.trial == Some(Trial::Open)
-                && usual.is_large
-                && track.has_been_tried(self.memory)
-            {
-                track.trial = Some(Trial::Passed);
-                tracing::info!(%node, "a node is no longer slow");
-            }
             match track.lag {
                 Some(Lag { pace, .. }) if !was_slow => {
                     tracing::info!(%node, pace, link = track.link_pace.is_some(), "a node is slow")
@@ -290,7 +257,7 @@ impl Speeds {
             let rate = track.gauges[Resource::Cores as usize].rate()?;
             Some(rate * cores.busy.div_duration_f64(disk.busy).min(1.0))
         }));
-        Some(Usual { is_large, rates, low_rates, needed_of_cores, long_call, longest_wait })
+        Some(Usual { rates, low_rates, needed_of_cores, long_call, longest_wait })
     }
 
     /// If more than two are overdue, the delay is a forwarder's, or this node's own.
@@ -368,22 +335,6 @@ impl Speeds {
             ..Outlook::default()
         }
     }
-
-    /// The pace, in percent, of each node that is slow but has not stopped, or has passed its trial.
-    /// A slow link is left out, since no trial would show its recovery.
-    pub fn slow_paces(&self) -> BTreeMap<NodeId, u16> {
-        let pace = |(&node, track): (&NodeId, &Track)| {
-            if track.trial == Some(Trial::Passed) {
-                return Some((node, USUAL_PACE));
-            }
-            let lag = track.lag.filter(|it| track.link_pace != Some(it.pace));
-            let Lag { pace, .. } = lag.filter(|it| {
-                it.lost >= PROOF && (it.pace > 0.0 || self.are_in_step && track.is_starved())
-            })?;
-            Some((node, LEAST_PACE.max((pace * f64::from(USUAL_PACE)) as u16)))
-        };
-        self.tracks.iter().filter_map(pace).collect()
-    }
 }
 
 impl Track {
@@ -392,21 +343,7 @@ impl Track {
     }
 
     fn is_slow(&self) -> bool {
-        self.lag.is_some() || self.trial.is_some_and(|it| it != Trial::Passed)
-    }
-
-    /// Whether it has gone on answering long after it seemed to stop, as one does whose threads get
-    /// next to no time. It would dissolve a stripe of the next job too.
-    fn is_starved(&self) -> bool {
-        let lasted = self.load.zip(self.doubted).map(|((_, heard), since)| heard - since);
-        lasted > Some(timeouts::SLOW_TASK)
-    }
-
-    /// Whether it has done all its work, or enough to judge it by.
-    fn has_been_tried(&self, memory: f64) -> bool {
-        let worked = self.load.map_or(0.0, |(load, _)| load.own_time().as_secs_f64());
-        let has_shown = self.bricks_done as f64 >= self.bricks() || worked >= TRIAL_LENGTH * memory;
-        self.bricks_done > 0 && has_shown
+        self.lag.is_some()
     }
 
     /// Its speed as a part of the median node's, if it is slow.
@@ -507,7 +444,7 @@ mod tests {
             }
             speeds.judge(start + elapsed);
         }
-        speeds.slow_paces().get(&victim).copied()
+        speeds.tracks[&victim].lag.map(|it| (100.0 * it.pace) as u16)
     }
 
     #[test]

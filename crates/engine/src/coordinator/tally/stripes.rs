@@ -65,12 +65,6 @@ impl Tally<'_> {
         keepers.any(|&keeper| shard.folded_by(keeper).is_none())
     }
 
-    /// A node on [trial](crate::coordinator::trials) may finish first, and be in the wrong rack.
-    pub(super) fn awaits_holder(&self, shard: &Shard) -> bool {
-        let [holder, _, ..] = &shard.plan.voters[..] else { return false };
-        shard.plan.stripe.is_some() && self.hopeful(shard).any(|node| node == holder.id)
-    }
-
     /// Whether too few nodes are storing a shard that has keepers. Their votes would settle it in the
     /// end, but they store nothing, and a node that starts only then would hold up the whole job.
     /// Keepers that have it already vote early, so one writer is enough then, and the rest copy from it.

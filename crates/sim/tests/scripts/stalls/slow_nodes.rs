@@ -2,7 +2,6 @@
 
 mod links;
 mod losers;
-mod trials;
 
 use std::{pin::pin, time::Duration};
 
@@ -54,17 +53,12 @@ async fn non_voter(cluster: &Cluster) -> usize {
     (0..NODES).rfind(|node| !voters.contains(node)).unwrap()
 }
 
-async fn pace(cluster: &Cluster, node: usize) -> u16 {
-    let status = cluster.ask(0, async |engine| engine.catalog().status().await).await.unwrap();
-    status.nodes.iter().find(|it| cluster.node_at(&it.peer.addr) == node).unwrap().pace
-}
-
 fn assert_calm(job: &Job) {
     assert_eq!([job.stats.counts["hedges"], job.stats.counts["stand_ins"]], [0, 0]);
 }
 
 #[test]
-fn a_slow_disk_is_replaced_and_named_and_let_back() {
+fn a_slow_disk_is_replaced_and_let_back() {
     for factor in [4, 10] {
         let cluster = cluster(DISK_TIME);
         play(&cluster, async |client, _| {
@@ -75,12 +69,10 @@ fn a_slow_disk_is_replaced_and_named_and_let_back() {
             let (slowed, job) = run(client, &source, &cumsum()).await;
             assert!(slowed < 1.3 * healthy, "{slowed} s against {healthy} s");
             assert!(job.stats.counts["stand_ins"] > 0);
-            assert!(pace(&cluster, victim).await < 40);
 
             cluster.machines[victim].set_disk_time(DISK_TIME);
             let source = upload(client).await;
             assert_calm(&run(client, &source, &cumsum()).await.1);
-            assert!(pace(&cluster, victim).await >= 75);
         });
     }
 }

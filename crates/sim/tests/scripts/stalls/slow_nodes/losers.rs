@@ -94,7 +94,7 @@ fn two_deaths_in_mid_job_cost_little_and_spare_the_other_stripes_even_if_one_is_
     }
 }
 
-/// Tasks are stopped and trials held while a second node fails, so some must be given out again.
+/// Tasks are stopped while a second node fails, so some must be given out again.
 #[test]
 fn a_slow_disk_and_any_other_fault_cost_no_answer_and_no_copy() {
     for seed in 0..2 {
