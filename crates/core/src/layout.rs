@@ -231,31 +231,56 @@ impl Layout {
     /// The shards that a region touches.
     pub fn shards(&self, region: &Region) -> BTreeSet<u32> {
         let mut shards = BTreeSet::new();
-        for brick in self.bricks(region) {
-            if shards.insert(self.shard_of(brick)) && shards.len() == self.shards as usize {
+        // Shards come round again along time: at every step, if whole columns are dealt.
+        let (columns, count) = (self.columns(), u64::from(self.shards));
+        let mut positions = self.positions(region);
+        let steps = &mut positions.0[self.time_axis];
+        let period =
+            (1..count.min(steps.end - steps.start)).find(|it| it * (columns % count) % count == 0);
+        steps.end = period.map_or(steps.end, |period| steps.start + period);
+        for position in positions.points() {
+            if shards.insert(self.shard_of(self.brick_at(&position)))
+                && shards.len() == self.shards as usize
+            {
                 break;
             }
         }
         shards
     }
 
-    /// The bricks that a region touches, by shard.
+    /// The bricks that a region touches, by shard. Each shard's are in C order.
     pub fn deal(&self, region: &Region) -> BTreeMap<u32, Vec<BrickId>> {
         self.deal_to(region, |_| true)
     }
 
-    /// The bricks that a region touches, in just some of the shards.
+    /// The same for just some of the shards. It takes about as long as those have bricks.
     pub fn deal_to(
         &self,
         region: &Region,
         is_wanted: impl Fn(u32) -> bool,
     ) -> BTreeMap<u32, Vec<BrickId>> {
-        let wanted = self.shards(region).into_iter().filter(|&shard| is_wanted(shard));
-        let mut shards: BTreeMap<_, _> = wanted.map(|shard| (shard, Vec::new())).collect();
-        self.visit(region, &mut Vec::new(), 1, &mut |brick, _| {
-            shards.entry(self.shard_of(brick)).and_modify(|bricks| bricks.push(brick));
-        });
-        shards
+        let wanted = Vec::from_iter(self.shards(region).into_iter().filter(|&it| is_wanted(it)));
+        let (positions, step) = (self.positions(region), u64::from(self.shards));
+        let last = self.brick_at(&positions.point(positions.cells() - 1)).0;
+        let first = self.brick_at(&positions.start()).0;
+        if (last - first) / step * wanted.len() as u64 >= positions.cells() / 2 {
+            let mut shards = BTreeMap::from_iter(wanted.into_iter().map(|it| (it, Vec::new())));
+            self.visit(region, &mut Vec::new(), 1, &mut |brick, _| {
+                shards.entry(self.shard_of(brick)).and_modify(|bricks| bricks.push(brick));
+            });
+            return shards;
+        }
+        let list = |shard: u32| {
+            let start = first + (u64::from(shard) + step - first % step) % step;
+            let numbers = (start..=last).step_by(step as usize).map(BrickId);
+            let placed = numbers.map(|brick| (self.position(brick), brick));
+            let is_inside =
+                |at: &[u64]| positions.0.iter().zip(at).all(|(all, at)| all.contains(at));
+            let mut placed = Vec::from_iter(placed.filter(|(position, _)| is_inside(position)));
+            placed.sort_unstable();
+            (shard, placed.into_iter().map(|(_, brick)| brick).collect())
+        };
+        wanted.into_iter().map(list).collect()
     }
 
     /// How many of a region's cells each shard has, of those that have any.

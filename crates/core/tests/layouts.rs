@@ -51,13 +51,16 @@ proptest! {
     fn a_shard_is_dealt_its_own_bricks_and_their_cells(
         (schema, selection) in arrays(4, 12, 20),
         brick_bytes in 1..512u64,
+        shards in 1..13u32,
     ) {
-        let layout = Layout::choose(&schema, brick_bytes, 7);
+        let layout = Layout::choose(&schema, brick_bytes, shards);
         let (even, cells) = (layout.deal_to(&selection, |n| n % 2 == 0), layout.cells_by_shard(&selection));
-        for shard in 0..7 {
+        for shard in 0..shards {
             let own: Vec<_> = layout.bricks(&selection).filter(|&b| layout.shard_of(b) == shard).collect();
             let sizes = own.iter().map(|&brick| layout.clip(brick, &selection).unwrap().cells());
             prop_assert_eq!(cells.get(&shard).copied(), sizes.reduce(u64::wrapping_add));
+            let alone = layout.deal_to(&selection, |n| n == shard);
+            prop_assert_eq!(alone.get(&shard), (!own.is_empty()).then_some(&own));
             prop_assert_eq!(even.get(&shard), (shard % 2 == 0 && !own.is_empty()).then_some(&own));
         }
     }
@@ -155,4 +158,15 @@ proptest! {
         prop_assert_eq!(selected.chunk_count(), touched.len() as u64);
         prop_assert!(counted.points().eq(touched));
     }
+}
+
+/// A walk over all of these bricks would take many minutes.
+#[test]
+fn one_shard_is_listed_without_a_walk_over_the_others() {
+    let dims = ["time", "x"].map(String::from).to_vec();
+    let schema = Schema::new(dims, DType::Int8, &[1 << 26, 1 << 16], vec![1, 1]).unwrap();
+    let layout = Layout::choose(&schema, 1, 1 << 16);
+    let later = schema.region.with(0, 1 << 25..(1 << 25) + (1 << 19));
+    assert_eq!(layout.deal_to(&later, |shard| shard == 5)[&5].len(), 1 << 19);
+    assert_eq!(layout.shards(&schema.region.with(1, 3..6)), [3, 4, 5].into());
 }

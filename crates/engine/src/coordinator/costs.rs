@@ -1,23 +1,28 @@
 //! Adding up what a job cost, from its nodes' reports.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, btree_map::Entry},
     time::Duration,
 };
 
 use halocline_catalog::{Stats, Submission};
-use halocline_core::{BrickId, Counter, NodeId, Region};
-use halocline_platform::Account;
+use halocline_core::{BrickId, Counter, Layout, NodeId, Region, Schema};
+use halocline_platform::{Account, Workers};
 use tokio::time::Instant;
 
 use super::timing::Times;
-use crate::wire::{Report, RunId, Sealed};
+use crate::wire::{Report, RunId, ShardReuse};
+
+/// So many bricks are counted sooner than a busy node would find a core for it.
+const FEW_BRICKS: u64 = 1 << 14;
 
 pub struct Costs {
     /// The coordinator's own.
     pub account: Account,
     /// Each node's last report of each run.
     pub reports: BTreeMap<(RunId, NodeId), Report>,
+    /// All that those reports have said of reuse, by shard.
+    reuses: BTreeMap<RunId, BTreeMap<u32, ShardReuse>>,
     pub times: Times,
     started: Instant,
     /// How long the job waited for its turn.
@@ -31,6 +36,7 @@ impl Costs {
         Self {
             account,
             reports: BTreeMap::new(),
+            reuses: BTreeMap::new(),
             times: Times::default(),
             started: now,
             queued: Duration::ZERO,
@@ -38,30 +44,30 @@ impl Costs {
         }
     }
 
-    /// The stats of a job that committed these shards. A chunk is computed if any of its cells is.
-    /// A brick is reused if any of its voters had it, as a copy or in a row of parity.
-    pub fn of_commit<'a>(
-        &self,
-        job: &Submission,
-        shards: impl Iterator<Item = &'a Sealed> + Clone,
-    ) -> Stats {
-        let output = &job.program.output;
-        let mut reused: BTreeSet<_> =
-            shards.clone().flat_map(|shard| shard.reused.clone()).collect();
-        reused.extend(self.latest_reports().flat_map(|(_, report)| &report.reused_in_rows));
-        let computed = match reused.is_empty() {
-            true => output.chunk_count(),
-            false => {
-                let bricks =
-                    job.layout.bricks(&output.region).filter(|brick| !reused.contains(brick));
-                let cells = bricks.filter_map(|brick| job.layout.clip(brick, &output.region));
-                let cells = cells.chain(shards.flat_map(|shard| &shard.redone).cloned());
-                let mut chunks = cells.map(|cells| output.chunks_of(&cells)).collect();
-                Region::join_along(&mut chunks, job.layout.time_axis);
-                chunks.iter().map(Region::cells).sum()
+    pub fn note_report(&mut self, run: RunId, node: NodeId, mut report: Report) {
+        for (shard, reuse) in std::mem::take(&mut report.reuses) {
+            match self.reuses.entry(run).or_default().entry(shard) {
+                Entry::Occupied(known) => known.into_mut().merge(reuse),
+                Entry::Vacant(place) => _ = place.insert(reuse),
             }
+        }
+        self.reports.insert((run, node), report);
+    }
+
+    /// The stats of a job that commits this run.
+    pub async fn of_commit(&self, job: &Submission, run: RunId, workers: &dyn Workers) -> Stats {
+        let chunks = job.program.output.chunk_count();
+        let Some(reuses) = self.reuses.get(&run).cloned() else {
+            return self.stats(job, [chunks, 0, 0]);
         };
-        self.stats(job, [computed, output.chunk_count() - computed, reused.len() as u64])
+        let bricks = reuses.values().map(|reuse| reuse.bricks).sum();
+        let (output, layout) = (job.program.output.clone(), job.layout.clone());
+        let count = move || chunks_computed(&output, &layout, reuses);
+        let computed = match job.layout.positions(&job.program.output.region).cells() {
+            ..=FEW_BRICKS => count(),
+            _ => workers.compute(self.account.share, count).await,
+        };
+        self.stats(job, [computed, chunks - computed, bricks])
     }
 
     /// The stats of a job that failed. All the chunks that it finished count as computed.
@@ -120,6 +126,17 @@ impl Costs {
         let timing = self.times.timing(&self.reports);
         Stats { counts, seconds: seconds.into(), timing, protection: None }
     }
+}
+
+/// A chunk is computed if any of its cells is.
+fn chunks_computed(output: &Schema, layout: &Layout, reuses: BTreeMap<u32, ShardReuse>) -> u64 {
+    let unreused = layout.deal_to(&output.region, |shard| !reuses.contains_key(&shard));
+    let fresh = reuses.values().flat_map(|reuse| &reuse.fresh).chain(unreused.values().flatten());
+    let cells = fresh.filter_map(|&brick| layout.clip(brick, &output.region));
+    let cells = cells.chain(reuses.values().flat_map(|reuse| &reuse.redone).cloned());
+    let mut chunks = cells.map(|cells| output.chunks_of(&cells)).collect();
+    Region::join_along(&mut chunks, layout.time_axis);
+    chunks.iter().map(Region::cells).sum()
 }
 
 /// The chunks of a job's output that these bricks touch.

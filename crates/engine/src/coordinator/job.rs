@@ -193,7 +193,7 @@ impl JobDriver {
                 ControlFlow::Continue(index + 1)
             }
             Ok(shards) => match self.failure.clone() {
-                None => self.commit(&shards).await.map_continue(|()| index),
+                None => self.commit(run, &shards).await.map_continue(|()| index),
                 // No balance was drawn of the stage that lacks shards.
                 Some(error) => ControlFlow::Break(self.fail(error, None).await),
             },
@@ -300,7 +300,11 @@ impl JobDriver {
 
     /// Asks the catalog to commit. It continues if the verdict is [`Verdict::Stale`]: the stage is
     /// then run again, and the nodes that have not restarted answer at once.
-    async fn commit(&mut self, shards: &BTreeMap<u32, Finished>) -> ControlFlow<Ending> {
+    async fn commit(
+        &mut self,
+        run: RunId,
+        shards: &BTreeMap<u32, Finished>,
+    ) -> ControlFlow<Ending> {
         let record = |shard: &Finished| FinishedShard {
             manifest: shard.sealed.manifest,
             stored_bytes: shard.sealed.stored_bytes,
@@ -316,8 +320,7 @@ impl JobDriver {
             stripes,
             unable: shards.values().flat_map(|shard| &shard.unable).copied().collect(),
         };
-        let mut stats =
-            self.costs.of_commit(&self.job.submission, shards.values().map(|it| &it.sealed));
+        let mut stats = self.costs.of_commit(&self.job.submission, run, self.local.workers()).await;
         stats.protection = self.choice.as_ref().map(|choice| choice.outcome(striped, all));
         self.local.platform.host.reached("job.before_commit");
         let verdict = self.finish(outcome, stats).await;

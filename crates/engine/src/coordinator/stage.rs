@@ -351,7 +351,7 @@ impl Polling<'_> {
                 poll.is_done = !report.is_busy();
                 local.platform.host.reached("job.report_heard");
                 let result = self.tally.report(peer.id, &report, Instant::now());
-                costs.reports.insert((self.run, peer.id), *report);
+                costs.note_report(self.run, peer.id, *report);
                 result?;
             }
             Heard::Forgotten => {

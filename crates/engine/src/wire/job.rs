@@ -152,9 +152,6 @@ pub struct Sealed {
     pub balance: u128,
     pub stored_bytes: u64,
     pub shared_bytes: u64,
-    /// The bricks that earlier work had made, wholly or in part, and the cells of them that it had not.
-    pub reused: Vec<BrickId>,
-    pub redone: Vec<Region>,
     /// Of its stored tiles, if it was made here as a member of a stripe.
     pub imprint: Imprint,
 }
@@ -192,8 +189,8 @@ pub struct Report {
     pub shard_headway: BTreeMap<u32, u64>,
     /// What it has made of each shard that it has begun.
     pub written: BTreeMap<u32, Written>,
-    /// The bricks that have gone into its rows of parity from earlier work.
-    pub reused_in_rows: Vec<BrickId>,
+    /// For each shard that it has finished since the report that was last seen, if it reused any of it.
+    pub reuses: BTreeMap<u32, ShardReuse>,
     /// Whether another node has refused it a value as invalid. Its own refusals may then be only echoes.
     pub was_refused: bool,
     pub counts: Counters,
@@ -211,6 +208,29 @@ pub struct Report {
 impl Report {
     pub fn is_busy(&self) -> bool {
         self.tasks.values().any(|(_, state)| *state == TaskState::Working)
+    }
+}
+
+/// How much of a shard earlier work had made. It lists what is new, which is little in a rerun.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ShardReuse {
+    /// How many bricks had been made, wholly or in part.
+    pub bricks: u64,
+    /// The cells of those that had not.
+    pub redone: Vec<Region>,
+    /// The other bricks.
+    pub fresh: BTreeSet<BrickId>,
+}
+
+impl ShardReuse {
+    /// Takes in another voter's account of the same shard. A brick is reused if either had it.
+    pub fn merge(&mut self, other: Self) {
+        let before = self.fresh.len();
+        self.fresh.retain(|brick| other.fresh.contains(brick));
+        self.bricks += (before - self.fresh.len()) as u64;
+        if other.redone.len() > self.redone.len() {
+            self.redone = other.redone;
+        }
     }
 }
 

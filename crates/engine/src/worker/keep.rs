@@ -24,7 +24,7 @@ use crate::{
     Phase,
     local::{Row, WrittenRow},
     source::Source,
-    wire::{Folded, Outline, StripePlan},
+    wire::{Folded, Outline, ShardReuse, StripePlan},
 };
 
 /// The rows that may be open besides those that the slowest member is working on.
@@ -54,6 +54,7 @@ struct Findings {
     manifest: Manifest,
     balance: u128,
     imprint: Imprint,
+    reuse: ShardReuse,
 }
 
 /// Makes and seals this node's parity of a stripe, whose members have these bricks, in order. It
@@ -79,7 +80,6 @@ pub async fn keep(
     };
     let (mut rows, mut members) = (Manifest::default(), vec![Findings::default(); bricks.len()]);
     let (mut stored_bytes, mut shared_bytes, mut attestation) = (0, 0, Attestation::default());
-    let mut reused = Vec::new();
     let making = stream::iter(rows_in_order(|brick| stripe.row_of(brick), &bricks));
     let mut made = making.map(|row| keeper.make(row)).buffered(lanes + ROWS_AHEAD).boxed();
     while let Some((row, bricks)) = made.try_next().await? {
@@ -92,13 +92,15 @@ pub async fn keep(
             member.manifest.0.insert(entry.key.brick, entry);
             member.balance = member.balance.wrapping_add(balance);
             member.imprint.add(imprint);
-            reused.extend((origin != Origin::New).then_some(entry.key.brick));
+            origin.add_to(&mut member.reuse, entry.key.brick);
         }
     }
     local.store.seal(shard, &rows, resources.output_account()).await?;
-    context.progress.note_reused_in_rows(reused);
+    for (&index, member) in stripe.members.iter().zip(&mut members) {
+        context.progress.note_reuse(index, std::mem::take(&mut member.reuse));
+    }
     let (stripe, parity) = (Digest::of_value(stripe), rows.hash());
-    let report = |Findings { manifest, balance, imprint }| {
+    let report = |Findings { manifest, balance, imprint, .. }| {
         let folded = Folded {
             stripe,
             shard: shard.index,

@@ -275,7 +275,9 @@ impl Run {
         self.receipts.check(&self.context).await;
         let is_long = progress.age() > timeouts::REPORT_HOLD;
         let flows = if is_long { local.peers.flows() } else { Vec::new() };
-        Report { counts: resources.counts(), flows, ..progress.report() }
+        // Taken after the revision that it will be seen under, so that none is missed.
+        let (report, reuses) = (progress.report(), progress.reuses_since(seen));
+        Report { counts: resources.counts(), flows, reuses, ..report }
     }
 
     /// See [`Report::phases`].

@@ -5,8 +5,11 @@ use halocline_core::{BrickId, Error, Result, ShardId};
 use halocline_platform::Activity;
 use halocline_store::Manifest;
 
-use super::context::{Context, Made, Origin};
-use crate::{Phase, wire::Sealed};
+use super::context::{Context, Made};
+use crate::{
+    Phase,
+    wire::{Sealed, ShardReuse},
+};
 
 /// Why a shard could not be sealed.
 pub struct Shortfall {
@@ -30,7 +33,7 @@ pub async fn seal<'a>(
     at_once: usize,
     get: impl Fn(BrickId) -> BoxFuture<'a, Result<Made>>,
 ) -> Result<Sealed, Shortfall> {
-    let count = bricks.len();
+    let (count, mut reuse) = (bricks.len(), ShardReuse::default());
     let (mut manifest, mut sealed, mut shortfall) = (Manifest::default(), Sealed::default(), None);
     let mut results = stream::iter(bricks)
         .map(|brick| get(brick).map(move |made| (brick, made)))
@@ -40,7 +43,8 @@ pub async fn seal<'a>(
             Ok(made) => {
                 context.progress.note_finished(shard.index, brick, Phase::Done);
                 manifest.0.insert(brick, made.entry);
-                add(&mut sealed, brick, made);
+                add(&mut sealed, &made);
+                made.origin.add_to(&mut reuse, brick);
             }
             // Every replica would fail in the same way, so the other bricks are of no use.
             Err(error) if !error.is_retryable() => return Err(error.into()),
@@ -54,20 +58,13 @@ pub async fn seal<'a>(
     let account = context.resources.output_account();
     let _sealing = account.lap(Activity::Write);
     context.local.store.seal(shard, &manifest, account).await?;
+    context.progress.note_reuse(shard.index, reuse);
     Ok(Sealed { manifest: manifest.hash(), ..sealed })
 }
 
-fn add(sealed: &mut Sealed, brick: BrickId, made: Made) {
+fn add(sealed: &mut Sealed, made: &Made) {
     sealed.balance = sealed.balance.wrapping_add(made.balance);
     sealed.imprint.add(made.imprint);
     sealed.stored_bytes += made.size.stored;
     sealed.shared_bytes += made.size.shared;
-    match made.origin {
-        Origin::New => {}
-        Origin::Linked => sealed.reused.push(brick),
-        Origin::Redone(cells) => {
-            sealed.reused.push(brick);
-            sealed.redone.push(cells);
-        }
-    }
 }

@@ -135,7 +135,7 @@ impl Tally<'_> {
     fn finish(&self, shard: &Shard) -> Option<Finished> {
         let cited = self.cited(shard);
         let holders = cited.get(..self.copies)?.iter().map(|&node| self.holder(node)).collect();
-        let (_, sealed) = self.receipts(shard).max_by_key(|(_, sealed)| sealed.reused.len())?;
+        let (_, sealed) = self.receipts(shard).max_by_key(|(_, sealed)| sealed.shared_bytes)?;
         Some(Finished { sealed: sealed.clone(), holders, unable: self.unable(shard) })
     }
 }

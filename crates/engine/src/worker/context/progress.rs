@@ -17,7 +17,7 @@ use tokio::{
 use crate::{
     chart::{Phase, Shown},
     timeouts,
-    wire::{Load, Outline, Report, ShardTask, TaskNumber, TaskState, Usage, Written},
+    wire::{Load, Outline, Report, ShardReuse, ShardTask, TaskNumber, TaskState, Usage, Written},
     worker::plan::StagePlan,
 };
 
@@ -44,6 +44,18 @@ pub enum Origin {
     Linked,
 }
 
+impl Origin {
+    /// Counts a brick of this origin into its shard's figures.
+    pub fn add_to(self, reuse: &mut ShardReuse, brick: BrickId) {
+        reuse.bricks += u64::from(self != Self::New);
+        match self {
+            Self::New => _ = reuse.fresh.insert(brick),
+            Self::Redone(cells) => reuse.redone.push(cells),
+            Self::Linked => {}
+        }
+    }
+}
+
 impl Made {
     /// A brick that takes no part in the balance, as any does that no scan goes through.
     pub fn new(entry: Entry, size: Size, origin: Origin) -> Self {
@@ -55,6 +67,8 @@ pub struct RunProgress {
     /// The part of the report that is kept up to date. Receivers wake only when a task ends.
     news: watch::Sender<Report>,
     made: Mutex<BTreeMap<BrickId, Made>>,
+    /// By shard, with the last revision that lacks its end.
+    reuses: Mutex<BTreeMap<u32, (u64, ShardReuse)>>,
     /// How many bricks have gone into parity.
     folded: Mutex<u64>,
     /// A brick may be in several phases at once, since its summary is made apart from its output.
@@ -90,6 +104,7 @@ impl RunProgress {
         Self {
             news: watch::Sender::default(),
             made: Mutex::default(),
+            reuses: Mutex::default(),
             folded: Mutex::default(),
             under_way: Mutex::default(),
             finished: Mutex::default(),
@@ -200,7 +215,7 @@ impl RunProgress {
         drop(timeout(hold, news.wait_for(has_news)).await);
     }
 
-    /// The report, without its counts, phases and incarnation.
+    /// The report, without its counts, reuses, phases and incarnation.
     pub fn report(&self) -> Report {
         let news = self.news.borrow().clone();
         let bricks_done = self.made.lock().len() as u64 + *self.folded.lock();
@@ -278,12 +293,18 @@ impl RunProgress {
         *self.folded.lock() += 1;
     }
 
-    /// See [`Report::reused_in_rows`]. They are reported with the end of their stripe's tasks.
-    pub fn note_reused_in_rows(&self, bricks: Vec<BrickId>) {
-        self.news.send_if_modified(|news| {
-            news.reused_in_rows.extend(bricks);
-            false
-        });
+    /// Call it just before the shard's task ends.
+    pub fn note_reuse(&self, shard: u32, reuse: ShardReuse) {
+        if reuse.bricks > 0 {
+            self.reuses.lock().insert(shard, (self.news.borrow().revision, reuse));
+        }
+    }
+
+    /// See [`Report::reuses`].
+    pub fn reuses_since(&self, seen: Option<u64>) -> BTreeMap<u32, ShardReuse> {
+        let reuses = self.reuses.lock();
+        let news = reuses.iter().filter(|(_, (revision, _))| seen <= Some(*revision));
+        news.map(|(&shard, (_, reuse))| (shard, reuse.clone())).collect()
     }
 
     /// Notes that a shard's brick has come to the end of a phase. Only the first time counts.
@@ -351,6 +372,17 @@ mod tests {
         assert_eq!(starts(5), 0);
         assert_eq!(progress.report().tasks[&7], ((1, 5), TaskState::Sealed(Sealed::default())));
         assert!(!progress.is_busy());
+    }
+
+    #[tokio::test]
+    async fn a_shard_s_reuse_is_reported_until_a_coordinator_has_seen_its_end() {
+        let progress = RunProgress::new(Stopwatch::new(1), DiskMeter::new(1));
+        progress.accept([(7, ((1, 1), ShardTask::Compute))].into());
+        let before = progress.report().revision;
+        progress.note_reuse(7, ShardReuse { bricks: 5, ..ShardReuse::default() });
+        progress.end_task(7, TaskState::Sealed(Sealed::default()));
+        let seen = [None, Some(before), Some(progress.report().revision)];
+        assert_eq!(seen.map(|seen| progress.reuses_since(seen).len()), [1, 1, 0]);
     }
 
     #[tokio::test]
