@@ -8,7 +8,7 @@
 from ._blocks import Parts, histogram
 from ._elementwise import hypot, where
 from ._explain import Explanation
-from ._functions.apply import apply_ufunc
+from ._functions.apply import apply_ufunc, recur
 from ._lines import Fit, polyval
 from ._moving import concat
 from ._reductions import GroupBy
@@ -76,5 +76,6 @@ __all__ = [
     "histogram",
     "hypot",
     "polyval",
+    "recur",
     "where",
 ]

@@ -141,8 +141,6 @@ class Windows(Builder):
             raise Invalid(
                 "a set has no order; give dims as a list, in the order of the weights' axes"
             )
-        if not isinstance(edges, str | Mapping):
-            raise Invalid('edges is one rule, or rules by name, as in {"lon": "periodic"}')
         own = names(getattr(weights, "dims", ()))
         dims = own if dims is None else names(dims)
         if own and own != dims:
@@ -157,13 +155,21 @@ class Windows(Builder):
             raise Invalid(f"the weights are not an array of numbers: {cause}") from None
         if len(dims) != kernel.ndim:
             raise Invalid(f"the weights have {kernel.ndim} axes, so dims needs as many names")
-        rules: dict[str, Any] = dict.fromkeys(dims, edges if isinstance(edges, str) else "missing")
-        rules |= {} if isinstance(edges, str) else edges
-        if others := [dim for dim in rules if dim not in dims]:
-            raise Invalid(f"edges names {others[0]!r}, and the weights have {', '.join(dims)}")
+        rules = edge_rules(edges, dims)
         cells = {"shape": list(kernel.shape), "weights": kernel.ravel().tolist()}
         gaps = {"skipna": bool(skipna), "missing": missing}
         return self._then("stencil", dims=dims, **cells, edges=[rules[it] for it in dims], **gaps)
+
+
+def edge_rules(edges: Edge | Mapping[str, Edge], dims: Sequence[str]) -> dict[str, Edge]:
+    """The rule for each dimension of a window."""
+    if not isinstance(edges, str | Mapping):
+        raise Invalid('edges is one rule, or rules by name, as in {"lon": "periodic"}')
+    rules: dict[str, Edge] = dict.fromkeys(dims, edges if isinstance(edges, str) else "missing")
+    rules |= {} if isinstance(edges, str) else edges
+    if others := [dim for dim in rules if dim not in dims]:
+        raise Invalid(f"edges names {others[0]!r}, and the window has {', '.join(dims)}")
+    return rules
 
 
 def _chosen(argument: str, given: Any, dims: Iterable[str]) -> list[str]:

@@ -195,6 +195,45 @@ def test_a_wrong_call_is_refused_at_once(stored, more, options, message):
         halocline.apply_ufunc(np.add, stored[1], *more, **options)
 
 
+def bucket(soil, rain, capacity, loss=0.3):
+    soil = soil * (1 - loss) + rain
+    return min(soil, capacity), max(soil - capacity, 0)
+
+
+def test_a_recurrence_equals_the_plain_loop(stored):
+    rain, capacity = RAIN.astype("float32"), (RAIN.lon / 3 + 1).astype("float32")
+    plans = halocline.recur(
+        bucket, stored[1].astype("float32"), capacity, dim="time", init=0.7, kwargs={"loss": 0.1}
+    )
+    due = np.zeros((2, *rain.shape), np.float32)
+    for lon, lat in np.ndindex(7, 3):
+        soil = np.float32(0.7)
+        for day, value in enumerate(rain.values[lon, lat]):
+            due[:, lon, lat, day] = bucket(soil, value, capacity.values[lon], 0.1)
+            soil = due[0, lon, lat, day]
+    for plan, cells in zip(plans, due, strict=True):
+        xr.testing.assert_equal(found := plan.compute(), rain.copy(data=cells))
+        assert found.dtype == np.float32
+
+
+def test_a_recurrence_resumes_from_its_last_states(stored):
+    def spell(days, peak, t):
+        return (days + 1, max(peak, t)) if t > 20 else (0, 0.0)
+
+    temp, options = stored[0], {"dim": "time"}
+    whole = halocline.recur(spell, temp, init=(0, 0), **options)
+    early = [run(it) for it in halocline.recur(spell, temp[:23], init=(0, 0), **options)]
+    last = tuple(it.isel(time=-1, drop=True) for it in early)
+    for plan, due in zip(
+        halocline.recur(spell, temp[23:], init=last, **options), whole, strict=True
+    ):
+        assert (plan.dims, plan.dtype) == (temp.dims, due.dtype)
+        xr.testing.assert_equal(plan.compute(), due[23:].compute())
+    assert [it.dtype for it in whole] == [np.int64, np.float32]
+    with pytest.raises(halocline.Invalid, match="states in init that have not"):
+        halocline.recur(spell, temp, init=(0, temp), **options)
+
+
 def test_the_package_needs_neither_scipy_nor_numba(cluster, stored, tmp_path):
     script = tmp_path / "script.py"
     script.write_text(
@@ -212,7 +251,7 @@ def test_the_package_needs_neither_scipy_nor_numba(cluster, stored, tmp_path):
 @NEWEST
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
 def test_the_manuals_examples_give_what_xarray_gives(stored, tmp_path):
-    code = "".join(re.findall(r"```python\n(.*?)```", PAGE, re.DOTALL))
+    code = "".join(re.findall(r"```python\n(.*?)```", PAGE.partition("## A step")[0], re.DOTALL))
     (path := tmp_path / "page.py").write_text(code)
     found = {"halocline": halocline, "temp": stored[0], "rain": stored[1]}
     wanted = {"halocline": xr, "temp": TEMP, "rain": RAIN}
@@ -222,3 +261,11 @@ def test_the_manuals_examples_give_what_xarray_gives(stored, tmp_path):
     assert len(results) >= 5
     for name in results:
         xr.testing.assert_allclose(run(found[name]).compute(), wanted[name], rtol=1e-4, atol=1e-7)
+
+
+def test_the_manuals_other_examples_run(stored, tmp_path):
+    code = "".join(re.findall(r"```python\n(.*?)```", PAGE.partition("## A step")[2], re.DOTALL))
+    (path := tmp_path / "page.py").write_text(code)
+    names = {"halocline": halocline, "np": np, "temp": stored[0], "rain": stored[1]}
+    exec(compile(code, path, "exec"), names)
+    assert names["runoff"].min().item() == 0 < names["soil"].max().item() <= 150

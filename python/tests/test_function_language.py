@@ -1,7 +1,10 @@
 """Python's statements, names and types, translated and compared with Python itself."""
 
+import collections
 import functools
+import itertools
 import math
+import operator
 import warnings
 from typing import NamedTuple
 
@@ -15,6 +18,7 @@ from needs import NEWEST
 pytestmark = NEWEST
 LIMITS = {"low": 0.5, "high": 4, "note": object()}
 TABLE = np.array([[1.5, 2.5], [3.5, 4.5]])
+COUNTS = collections.defaultdict(int)
 FUNCTIONS = []
 
 
@@ -264,6 +268,113 @@ def rounds(x, y):
     return round(float(x[0]), 2), round(2.675, 2), round(float(y[0]) * 0 + 0.125, 2), round(x[1], 1)
 
 
+@case
+def adds_arrays_to_a_number(x, y):
+    total, k, doubled = 0, 0, np.arange(12)
+    for value in y:
+        total += x * value
+    while k < len(x):
+        doubled, k = doubled * 1.5, k + 5
+    return total, doubled
+
+
+@case
+def lists_arrays(x, y):
+    rows, parts = [], [y[:1]]
+    for k in range(len(x) - 9):
+        rows.append(x[k : k + 3] * k)
+        parts.append(y[y > k])
+    return np.array(rows), np.stack(rows, 1), np.concatenate(parts), np.column_stack(rows), rows[1]
+
+
+@case
+def needs_its_turns_one_by_one(x, y):
+    planes = [np.outer(x[:2], np.diff(y, k)[:2]) for k in range(3)]
+    return np.stack(planes)
+
+
+@case
+def names_its_finding(x, y):
+    result = collections.namedtuple("Result", ["trend", "size"])
+    trend = "none"
+    for a, b in zip(x[:3], y, strict=False):
+        if a > b + 1:
+            trend = "up"
+        elif a < b - 1:
+            trend = "down"
+    found = result(trend, x[0])
+    return found.trend == "up", found.trend in ("none", "down"), found.size
+
+
+@case
+def iterates(x, y):
+    spells = [len(list(days)) for is_hot, days in itertools.groupby(x > 2) if is_hot]
+    first = next((k for k, value in enumerate(y) if value > 6), -1)
+    score = sum(a < b for a, b in itertools.combinations(x, 2))
+    return max(spells, default=0), first, score, functools.reduce(operator.sub, y)
+
+
+@case
+def keeps_a_dict(x, y):
+    found = {"first": x[0]}
+    for name, line in (("x", x), ("y", y)):
+        found[name] = line.max()
+    if (gap := found["x"] - found["y"]) > 0:
+        return np.array([gap, None], float)
+    return np.array([gap, found["first"]], float)
+
+
+@case
+def has_no_array_at_first(x, y):
+    before, total = None, 0.0
+    for k in range(len(x)):
+        total += float(np.sort(y * 1.0)[0])
+        if before is not None:
+            total += float(before[k])
+        before = x * (k + 1.0)
+    return total
+
+
+@case
+def copies_what_may_be_none(x, y):
+    own = x.copy()
+    chosen = None if y[0] > 5 else own
+    copy = np.array(chosen) if chosen is not None else y.copy()
+    copy[0] = 9
+    return own
+
+
+@case
+def changes_the_list_that_it_counts(x, y):
+    items = [x[0], x[1], x[2]]
+    for k, value in enumerate(items):
+        items[min(k + 1, 2)] += value
+    return items[2]
+
+
+def adder(value):
+    if value > -9:
+        step = 1
+        return lambda it: it + step
+    step = 2
+    raise ValueError
+
+
+@case
+def returns_a_closure(x, y):
+    conjugate = np.conj(x)
+    conjugate[0] = 0
+    return adder(np.nan_to_num(y[0]))(x[0]), "absent" in COUNTS
+
+
+@case
+def writes_into_out(x, y):
+    shares = np.divide(x, y, out=np.zeros(len(x)), where=y != 0)
+    np.round(shares, 1, shares)
+    np.multiply(shares[:3], 2, shares[1:4])
+    return shares
+
+
 @pytest.mark.parametrize("dtype", [np.float64, np.float32, np.int32])
 @pytest.mark.parametrize("function", FUNCTIONS)
 def test_a_function_gives_pythons_bits_and_errors(function, dtype):
@@ -280,7 +391,7 @@ def changes_one_of_two(x):
 def changes_what_it_kept(x):
     own = np.zeros(3)
     kept = np.ones(3)
-    for k in range(3):
+    for k in range(len(x)):
         own[0] = k
         x = x + kept[0]
         kept = own
@@ -306,10 +417,16 @@ def recurses(x):
 
 
 def gives_unlike_things(x):
-    total = 0
-    for _ in range(len(x)):
-        total = total + x
-    return total[0]
+    found = x if x[0] > 0 else 0
+    return np.sum(found)
+
+
+def changes_what_it_listed(x):
+    row, rows = np.zeros(2), []
+    for value in x:
+        row[0] = value
+        rows.append(row)
+    return rows[0][0]
 
 
 REFUSALS = [
@@ -318,10 +435,11 @@ REFUSALS = [
     (changes_within_a_formula, "is changed while"),
     (changes_a_global, "from outside the function cannot be changed"),
     (recurses, "may not call itself. Write it as a loop"),
-    (gives_unlike_things, "a number on one path, and a 1-D array of float64 on another"),
+    (gives_unlike_things, "a 1-D array of float64 on one path, and a number on another"),
+    (changes_what_it_listed, "another name"),
     (lambda x: np.random.normal() + x[0], "no random numbers"),
     (lambda x: np.linalg.eig(x), r"<lambda>, line \d+: `np.linalg.eig\(x\)`: eig has no version"),
-    (lambda x: x.sum(where=x > 0), "takes no where"),
+    (lambda x: x.std(where=x > 0), "takes no where"),
     (lambda x: x[0] is np.nan, "np.isnan"),
     (lambda x: x[0.5], "a float cannot be an index"),
     (lambda x: open("file"), "open has no version"),
@@ -356,6 +474,8 @@ def test_whole_arrays_are_taken_where_each_line_has_a_certain_meaning():
         lambda x: np.cumsum(x[:, ::-1], axis=1) / x[..., :1],
         lambda x: np.apply_along_axis(np.sort, -1, x) + np.zeros(x.shape) + np.arange(x.shape[-1]),
         lambda x: np.concatenate([x.T[1:], x.T[:1]]).T,
+        lambda x: sum(k * np.roll(x, k, -1) for k in range(3)),
+        lambda x: np.stack([x[..., k] for k in range(12)], -1),
     ):
         (found,) = run(function, x, outputs=[("n",)], is_vectorized=False)
         np.testing.assert_array_equal(found, function(x))

@@ -17,6 +17,41 @@ WEIGHTS = np.array([1.0, 3.0, 2.0, 0.5])
 
 #: These give NumPy's bits.
 EXACT = [
+    lambda x, y: (
+        np.lexsort((y, np.floor(x / 3))),
+        np.extract(x > 1, y),
+        x.reshape(3, 4).diagonal(1),
+        np.array(list(np.ndindex(2, 3))),
+    ),
+    lambda x, y: (
+        *np.histogram2d(x, y, 3),
+        np.histogram2d(x, y, [[0, 1, 4], [-2, 3, 9]])[0],
+        math.comb(len(x), 5),
+    ),
+    lambda x, y: np.array(
+        sorted(zip(np.nan_to_num(x) // 3, np.nan_to_num(y), strict=True), reverse=True)
+    ),
+    lambda x, y: (
+        *np.split(x, 3),
+        *np.array_split(x, [2, 7]),
+        np.array_split(y, 5)[1],
+        np.trim_zeros(x > 2),
+    ),
+    lambda x, y: (
+        np.piecewise(x, [x < 0, x > 3], [0, lambda it: it * 2, 1]),
+        *np.unravel_index(x.argmax(), (3, 4)),
+    ),
+    lambda x, y: (
+        np.union1d(x, y),
+        np.intersect1d(x, y),
+        np.setdiff1d(x, y),
+        np.fromiter((-it for it in x), float),
+    ),
+    lambda x, y: (
+        *ndimage.label(x > 2),
+        signal.argrelmax(x)[0],
+        signal.argrelextrema(x, np.less_equal, order=2)[0],
+    ),
     lambda x, y: (x + y, x - 2, 3 * y, x / y, x // y, x % y, -x, abs(x), x**2, x + 0.1),
     lambda x, y: (x > y, x == 2, (x > 0) & (y > 0), ~(x < 1) | (y != 1), np.logical_xor(x, y)),
     lambda x, y: (x[1:], x[:-1], x[::-1], x[2:9:3], x[8:2:-2], x[-20:20], x[5:2], x[-3:], x[::2]),
@@ -186,6 +221,26 @@ EXACT = [
 #: These add up in another order, or use another library of mathematics.
 CLOSE = [
     lambda x, y: (
+        np.einsum("...i,...i->...", x.reshape(3, 4), y[:4]),
+        np.einsum("ij,jk", x.reshape(3, 4), y.reshape(4, 3)),
+    ),
+    lambda x, y: (
+        np.sum(x, where=x > 0),
+        x.mean(where=y > 0),
+        stats.entropy(abs(x)),
+        stats.norm(1, scale=2).cdf(x),
+    ),
+    lambda x, y: (
+        np.real(np.fft.fft(x[:2])),
+        np.imag(np.where(y > 0, x * 1j, 2)),
+        signal.lfilter(*signal.butter(1, np.array([1, 2]) / 5, "band"), x),
+    ),
+    lambda x, y: (
+        stats.gmean(abs(x)),
+        stats.median_abs_deviation(x, scale="normal"),
+        stats.trim_mean(x, 0.2),
+    ),
+    lambda x, y: (
         np.exp(x),
         np.log(x),
         np.sin(x),
@@ -343,6 +398,16 @@ CLOSE = [
 #: What these make of a NaN is an accident of their method, so their lines have no gaps.
 SOLVED = [
     lambda x, y: (
+        np.ma.masked_where(x < 0, y).mean(),
+        np.ma.median(np.ma.array(x, mask=y < 0)),
+        np.ma.masked_invalid(np.log(x)).filled(0),
+    ),
+    lambda x, y: (
+        np.ma.corrcoef(np.ma.masked_invalid(np.log(x)), np.ma.masked_where(y < 0, y))[0, 1],
+        np.linalg.matrix_rank(np.outer(x, y)),
+    ),
+    lambda x, y: (signal.medfilt(x, 5), ndimage.median_filter(x, 4), *stats.mode(np.floor(x))),
+    lambda x, y: (
         np.fft.rfft(x).real,
         np.fft.rfft(x).imag,
         abs(np.fft.fft(x, 7)),
@@ -418,7 +483,17 @@ OF_CELLS = [
     *((getattr(stats.norm, it), SHARES) for it in ("ppf", "isf")),
     *(
         (getattr(family, it), values, *[[0.5, 1.0, 4.0, 30.0]] * family.numargs)
-        for family in (stats.t, stats.gamma, stats.chi2, stats.beta, stats.f, stats.gumbel_r)
+        for family in (
+            stats.t,
+            stats.gamma,
+            stats.chi2,
+            stats.beta,
+            stats.f,
+            stats.gumbel_r,
+            stats.lognorm,
+            stats.expon,
+            stats.weibull_min,
+        )
         for names, values in (
             ("pdf cdf sf", [-1.0, 0.01, 0.4, 3.0, 50.0]),
             ("ppf isf", SHARES[3:8]),
@@ -426,7 +501,8 @@ OF_CELLS = [
         for it in names.split()
     ),
     *(
-        (getattr(stats.genextreme, it), [-9.0, 0.1, 0.9, 9.0], [-0.3, 0.0, 0.2])
+        (getattr(family, it), [-9.0, 0.1, 0.9, 9.0], [-0.3, 0.0, 0.2])
+        for family in (stats.genextreme, stats.genpareto)
         for it in ("pdf", "cdf", "ppf")
     ),
 ]
@@ -441,7 +517,7 @@ def test_special_functions_agree_with_scipys(case):
         np.testing.assert_allclose(found, function(*cells), rtol=2e-11, atol=1e-300)
 
 
-@pytest.mark.parametrize("length", [1, 2, 17, 64, 360, 365, 1009])
+@pytest.mark.parametrize("length", [1, 2, 6, 17, 64, 360, 365, 1009, 2018])
 def test_transforms_of_any_length_agree_with_numpys(length):
     def spectrum(x):
         found = np.fft.rfft(x)

@@ -107,6 +107,15 @@ class Writer:
             lambda: [
                 self.pick(f"items.append({self.number(1)})", f"{name} = items[-1]", "items = [a]")
             ],
+            lambda: [
+                self.pick(f"kept = {self.array(1)}", "kept = None", f"rows.append({self.array(1)})")
+            ],
+            lambda: [
+                self.pick(
+                    f"{array} = {array} + (x[0] if kept is None else kept[n])",
+                    f"{name} = rows[-1][n]",
+                )
+            ],
             lambda: [f"if {self.test()}:", f"    {self.pick(*jumps, *jumps, self.ending)}"],
         )
         nested = (
@@ -119,7 +128,7 @@ class Writer:
         return self.pick(*simple, *nested * bool(depth))
 
     def ending(self):
-        return f"return np.array([a, b, c, {self.number(1)}, *u[:0], items[-1]], float), u + v * w"
+        return f"return np.array([a, b, c, {self.number(1)}, items[-1]], float), u + v * w"
 
     def source(self):
         lines = [
@@ -131,11 +140,11 @@ class Writer:
             "    return 0.3",
             "def function(x, y):",
             "    a, b, c, n, items = 0, 0.7, y[0], int(x[1] > 2) + 1, [1]",
-            "    u, v, w = x.copy(), x * 2, -x",
+            "    u, v, w, kept, rows = x.copy(), x * 2, -x, None, [x]",
             *self.body(3),
             f"    {self.ending()}",
         ]
-        return "\n".join(lines).replace("*u[:0], ", "") + "\n"
+        return "\n".join(lines) + "\n"
 
 
 @pytest.mark.parametrize("part", range(5))

@@ -11,7 +11,7 @@ versions in `library` are written in the same subset of Python.
 | Numbers and arrays | `kinds`, `numbers`, `arrays`, `shapes`, `indexing` |
 | Other values | `values`, `lists`, `sequences`, `merging` |
 | Source | `source`, `liveness`, `frames` |
-| Python | `statements`, `expressions`, `operators`, `members` |
+| Python | `statements`, `loops`, `expressions`, `operators`, `members` |
 | Calls | `calls`, `decorated`, `versions`, `primitives`, `library` |
-| The entry | `translation`, `apply` |
+| The entry | `translation`, `apply`, `recurrence` |
 """

@@ -1,4 +1,4 @@
-"""`apply_ufunc`: from xarray's arguments to a program, and to a step for each of its outputs."""
+"""From a user's function and arrays to a program, and to a step for each of its outputs."""
 
 from __future__ import annotations
 
@@ -6,7 +6,7 @@ import json
 import sys
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import replace
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import numpy as np
 
@@ -15,9 +15,8 @@ from .._native import library
 from ..dataset import Dataset
 from ..errors import Invalid, Unsupported
 from ..plan import Plan
-
-if TYPE_CHECKING:
-    from .translation import Call, Translation
+from .recurrence import along_lines
+from .translation import OF, Call, Input, Plain, Translation, name_of, translate
 
 
 def apply_ufunc(
@@ -45,16 +44,8 @@ def apply_ufunc(
     is read now, with its globals and `kwargs`, and `Unsupported` names any line of it that the
     cluster cannot run. The options for Dask are ignored, apart from the types and sizes of outputs.
     """
-    from .translation import OF, Call, Input  # noqa: PLC0415 - few programs need the translator.
-
-    first = next((it for it in args if isinstance(it, Plan)), None)
-    if first is None or any(isinstance(it, Dataset) or hasattr(it, "data_vars") for it in args):
-        raise Invalid(
-            "halocline.apply_ufunc needs a plan or a stored array, and takes a dataset's "
-            "variables one at a time; for other values, use xarray"
-        )
-    if not callable(func) or join != "exact":
-        raise Invalid('apply_ufunc takes a function first, and only join="exact"')
+    if join != "exact":
+        raise Invalid('coordinates must agree, so apply_ufunc takes only join="exact"')
     cores = _core_dims(
         "input_core_dims", [()] * len(args) if input_core_dims is None else input_core_dims
     )
@@ -67,55 +58,110 @@ def apply_ufunc(
         isinstance(output_dtypes, list | tuple) and len(output_dtypes) == len(outputs)
     ):
         raise Invalid(f"output_dtypes needs a list of {len(outputs)}, with a type for each output")
-    labelled = {place: it for place, it in enumerate(args) if _is_labelled(it)}
-    others = _other_dims(labelled, cores, outputs, exclude_dims)
+    stated = {**(dask_gufunc_kwargs or {}).get("output_sizes", {}), **(output_sizes or {})}
+    call = Call(func, args, kwargs or {}, outputs, dtypes=output_dtypes, sizes=stated)
+    results = planned(call, cores, vectorize, exclude_dims)
+    arrays = [it for it in args if is_labelled(it)]
+    results = [_with_attrs(it, arrays, keep_attrs) for it in results]
+    return tuple(results) if len(results) > 1 else results[0]
 
-    def own_name(dim: str, place: object) -> str:
+
+def planned(
+    call: Call,
+    cores: Sequence[Sequence[str]],
+    is_vectorized: bool = True,
+    excluded: Collection[str] = (),
+) -> list[Plan]:
+    """A plan for each output of a call whose arguments are still as the user gave them."""
+    first = next((it for it in call.arguments if isinstance(it, Plan)), None)
+    if first is None or any(
+        isinstance(it, Dataset) or hasattr(it, "data_vars") for it in call.arguments
+    ):
+        raise Invalid(
+            "a function on the cluster needs a plan or a stored array, and takes a dataset's "
+            "variables one at a time; for other values, use xarray"
+        )
+    labelled: dict[int, Any] = {k: it for k, it in enumerate(call.arguments) if is_labelled(it)}
+    others = _other_dims(labelled, cores, call.outputs, excluded)
+
+    def own_name(dim: str, owner: str = "the result") -> str:
         """An excluded dimension may have another length in each array, so each has its own."""
-        return f"{dim}{OF}{place}" if dim in exclude_dims else dim
+        return f"{dim}{OF}{owner}" if dim in excluded else dim
 
-    arguments, operands = (
-        [_constant(it, own, vectorize) for it, own in zip(args, cores, strict=True)],
-        [],
-    )
-    sizes: dict[str, int] = {}
+    arguments = [_constant(*it, is_vectorized) for it in zip(call.arguments, cores, strict=True)]
+    operands, sizes = [], dict[str, int]()
     for place, array in labelled.items():
-        names = {dim: own_name(dim, f"argument {place + 1}") for dim in cores[place]}
+        name = f"argument {place + 1}"
         if array.dtype.kind not in "biuf":
             raise Unsupported(
-                f"argument {place + 1} holds {array.dtype}, and a function can get only numbers. "
+                f"{name} holds {array.dtype}, and a function can get only numbers. "
                 'Convert dates first, as with coordinate("time.year") or astype("int64").'
             )
+        names = {dim: own_name(dim, name) for dim in cores[place]}
         own = frozenset(array.dims).difference(names)
-        arguments[place] = Input(f"argument {place + 1}", array.dtype, tuple(names.values()), own)
+        arguments[place] = Input(name, array.dtype, tuple(names.values()), own)
         operands.append(_operand(array, names, first))
         if not (isinstance(array, Plan) and array._step.is_latest):
             sizes |= {new: array.sizes[old] for old, new in names.items()}
 
-    stated = {**(dask_gufunc_kwargs or {}).get("output_sizes", {}), **(output_sizes or {})}
-    kept = {dim for place in labelled for dim in cores[place] if dim not in exclude_dims}
-    call = Call(
-        func,
-        arguments,
-        kwargs or {},
-        [tuple(own_name(dim, "the result") for dim in it) for it in outputs],
-        None if vectorize else others,
-        output_dtypes,
-        {own_name(dim, "the result"): int(n) for dim, n in stated.items() if dim not in kept},
+    kept = {dim for place in labelled for dim in cores[place] if dim not in excluded}
+    translated = replace(
+        call,
+        arguments=arguments,
+        outputs=[tuple(map(own_name, it)) for it in call.outputs],
+        other_dims=None if is_vectorized else others,
+        sizes={own_name(dim): int(n) for dim, n in call.sizes.items() if dim not in kept},
     )
-    made = _translation(call, sizes)
-    results = []
-    for place, (dims, dtype) in enumerate(zip(outputs, made.dtypes, strict=True)):
-        rest = [operands[0]._operand(it) for it in operands[1:]]
-        result = operands[0]._then(
-            "run", program=made.program, output=place, others=rest, sizes=made.sizes
-        )
-        if dtype.name != made.program["outputs"][place]["type"]:
-            result = result.astype(dtype)
-        if changed := {own_name(dim, "the result"): dim for dim in dims if dim in exclude_dims}:
-            result = result.rename(changed)
-        results.append(_with_attrs(result, list(labelled.values()), keep_attrs))
+    made = translation(translated, sizes)
+    results = outputs_of(made, operands, sizes=made.sizes)
+    for place, dims in enumerate(call.outputs):
+        if changed := {own_name(dim): dim for dim in dims if dim in excluded}:
+            results[place] = results[place].rename(changed)
+    return results
+
+
+def outputs_of(made: Translation, operands: Sequence[Plan], **more: object) -> list[Plan]:
+    """The cluster is asked at once, so that a mistake fails on the line that has it."""
+    first, results = operands[0], []
+    others = [first._operand(it) for it in operands[1:]]
+    for place, (port, dtype) in enumerate(zip(made.program["outputs"], made.dtypes, strict=True)):
+        result = first._then("run", program=made.program, output=place, others=others, **more)
+        results.append(result if dtype.name == port["type"] else result.astype(dtype))
     results[0]._ask()
+    return results
+
+
+def recur(
+    step: Callable[..., Any],
+    *args: Any,
+    dim: str,
+    init: Any,
+    kwargs: Mapping[str, Any] | None = None,
+) -> Any:
+    """Runs `state = step(state, *cells)` along a dimension, and gives the state after each step.
+
+    Args:
+        step: It gets the states, and then a cell of each argument. It returns the new states,
+            and perhaps further numbers. With several results, the call gives a tuple of plans.
+        *args: Arrays, of which one at least has the dimension, and constants.
+        dim: The dimension.
+        init: The state before the first step, or a tuple of states. Each is a number, or an array
+            without the dimension, such as the last step of an earlier result.
+        kwargs: For `step`.
+    """
+    states = init if isinstance(init, tuple) else (init,)
+    lines = [it for it in args if is_labelled(it) and dim in it.dims]
+    if not lines or not states or any(is_labelled(it) and dim in it.dims for it in states):
+        raise Invalid(f"recur needs an argument that has {dim!r}, and states in init that have not")
+    cores = [(dim,) * any(it is line for line in lines) for it in (*states, *args)]
+    # Python's numbers take the precision of what the step makes of them.
+    given = [Plain(it) if not is_labelled(it) else it for it in (*states, *args)]
+    function = along_lines(step, len(states))
+    call = Call(function, given, kwargs or {}, [(dim,)], is_open=True, name=name_of(step))
+    order = list(
+        dict.fromkeys(it for array in (*lines, *args, *states) for it in getattr(array, "dims", ()))
+    )
+    results = [it.transpose(*order) for it in planned(call, cores)]
     return tuple(results) if len(results) > 1 else results[0]
 
 
@@ -128,7 +174,7 @@ def _core_dims(name: str, given: Sequence[Sequence[str]]) -> list[tuple[str, ...
     return [tuple(it) for it in given]
 
 
-def _is_labelled(value: object) -> bool:
+def is_labelled(value: object) -> bool:
     xarray = sys.modules.get("xarray")
     return isinstance(value, (Plan, xarray.DataArray, xarray.Variable) if xarray else Plan)
 
@@ -167,7 +213,7 @@ def _operand(array: Any, names: Mapping[str, str], like: Plan) -> Plan:
 
 def _constant(value: Any, core_dims: Sequence[str], is_vectorized: bool) -> object:
     """An argument with no names of dimensions, as the function gets it."""
-    if _is_labelled(value) or not is_vectorized:
+    if is_labelled(value) or isinstance(value, Plain) or not is_vectorized:
         return value
     if np.ndim(value) != len(core_dims):
         raise Invalid(
@@ -177,10 +223,8 @@ def _constant(value: Any, core_dims: Sequence[str], is_vectorized: bool) -> obje
     return np.asarray(value) if hasattr(value, "__array__") or core_dims else value
 
 
-def _translation(call: Call, sizes: Mapping[str, int]) -> Translation:
+def translation(call: Call, sizes: Mapping[str, int]) -> Translation:
     """One that serves for any lengths if possible, and otherwise one for those of these arrays."""
-    from .translation import translate  # noqa: PLC0415
-
     try:
         made = translate(call)
     except Unsupported:

@@ -2,11 +2,12 @@
 
 from __future__ import annotations
 
+import math
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
-from typing import Any, NoReturn, TypeAlias
+from typing import Any, NoReturn, TypeAlias, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,10 +17,12 @@ from .code import FALSE, ONE, TRUE, ZERO, Atom, Buffer, Constant, Site, Variable
 from .kinds import Kind
 from .numbers import Number
 
+T = TypeVar("T")
 #: The nodes' limit on the cells of all tables.
 MOST_TABLE_CELLS = 131_072
 #: A formula of formulas is stored at this depth, since translating it recurses.
 DEEPEST_FORMULA = 24
+FEW_CELLS = 4
 
 
 @dataclass(frozen=True)
@@ -256,27 +259,51 @@ def mapped(work: Callable[..., Number], *operands: Array | Number) -> Array | Nu
     if is_one_cell(shape):
         result = result_at([ZERO] * len(shape))
         return Formula(shape, lambda _: result, [], result.kind.numpy)
+    if (cells := _worked_out(result_at, shape, operands)) is not None:
+        return table(cells, (*emit.writer().position.site, "cells"))
     unknown = [
         Number.of(Variable(it.kind.type), it.kind) if isinstance(it, Array) else it
         for it in operands
     ]
-    formula = Formula(shape, result_at, operands, _tried(lambda: work(*unknown)))
+    # Work that always fails still gives an array, which may be empty.
+    found = tried(lambda: work(*unknown))
+    formula = Formula(shape, result_at, operands, found.kind.numpy if found else kinds.FLOAT64)
     return formula if formula.depth < DEEPEST_FORMULA else copied(formula)
+
+
+def _worked_out(
+    work: Callable[[Index], Number], shape: Shape, operands: Sequence[Array | Number]
+) -> NDArray[Any] | None:
+    """A few cells that follow from constants, such as the frequencies for a filter's design."""
+    lengths = [it.value for it in shape if isinstance(it, Constant)]
+    are_constant = all(
+        it.buffer.role == "table"
+        if isinstance(it, View)
+        else isinstance(getattr(it, "atom", 0), Constant)
+        for it in operands
+    )
+    if not are_constant or len(lengths) < len(shape) or not 0 < math.prod(lengths) <= FEW_CELLS:
+        return None
+    indices = [[Constant("int64", i) for i in it] for it in np.ndindex(*lengths)]
+    found = tried(lambda: [work(it) for it in indices]) or []
+    cells = [it.atom.value for it in found if isinstance(it.atom, Constant)]
+    return (
+        np.array(cells, found[0].kind.name).reshape(lengths) if len(cells) == len(indices) else None
+    )
 
 
 def is_one_cell(shape: Shape) -> bool:
     return all(it == ONE or (isinstance(it, Outer) and it.is_picked == TRUE) for it in shape)
 
 
-def _tried(work: Callable[[], Number]) -> Kind:
-    """The type that some work gives. What it writes is not kept."""
+def tried(work: Callable[[], T]) -> T | None:
+    """What some work gives, for its type, unless it always fails. What it writes is not kept."""
     own = emit.writer()
     found, arrivals = [], list(own.arrivals)
     with emit.inside(emit.Scope([], is_loop=True, parted=own.tick())):
-        found.append(work().kind.numpy)
+        found.append(work())
     own.arrivals[:] = arrivals
-    # Work that always fails still gives an array, which may be empty.
-    return found[0] if found else kinds.FLOAT64
+    return found[0] if found else None
 
 
 def fill(target: View, value: Array | Number, is_aligned: bool = False) -> None:

@@ -6,25 +6,39 @@ import ast
 import dataclasses
 import functools
 import inspect
+import re
 import sys
 from collections.abc import Mapping, Sequence
 from types import FunctionType, MethodType, ModuleType
 
 import numpy as np
 
-from . import decorated, emit, expressions, frames, kinds, source, statements, values, versions
+from . import (
+    decorated,
+    emit,
+    expressions,
+    frames,
+    kinds,
+    members,
+    source,
+    statements,
+    values,
+    versions,
+)
 from .frames import Closure, Frame
 from .liveness import liveness
 from .merging import Meeting
+from .numbers import Number
 from .values import UNSET, Method, Record, Value
 from .versions import Primitive
 
 LIBRARY = f"{__package__}.library"
+ROUNDS = (np.round, np.around)
 #: Deeper than this, calls are taken to recurse.
 DEEPEST_CALL = 40
 #: Packages whose functions are not read, since they rest on compiled code.
 COMPILED = {"numpy", "scipy", "pandas", "xarray", "dask", "numba", "sklearn", "statsmodels", "gsw"}
-#: Those of their modules in which functions only calculate, unless named in `IMPURE`.
+#: Those of their modules in which functions only calculate, unless their names are `IMPURE`.
 PURE = (
     "math",
     "numpy",
@@ -34,8 +48,9 @@ PURE = (
     "scipy.fft",
     "scipy.linalg",
 )
-IMPURE = ("rand", "rvs", "rng", "load", "save", "file", "txt", "memmap", "seterr", "set_", "put")
-IMPURE += ("copyto", "place", "fill", "sort", "resize", "boot", "permut", "monte")  # type: ignore[assignment]
+IMPURE = re.compile(
+    "rand|rvs|rng|boot|permut|monte|load|save|file|txt|memmap|set|put|place|fill|sort|resize|^at$"
+)
 
 
 def call(
@@ -52,7 +67,14 @@ def call(
         return call(vars(function.cls)["__call__"], [function, *given], named)
     if found := versions.find(function):
         name, own = found
+        count = (
+            function.nin if isinstance(function, np.ufunc) else 2 if function in ROUNDS else None
+        )
+        if "out" in named or len(given) - 1 == count:
+            return _into(function, given[:count], {"out": given[-1], **named})
         first = given[0] if given else None
+        if isinstance(first, Record) and name in ("numpy.real", "numpy.imag"):
+            return members.attribute(first, name.split(".")[-1])
         if isinstance(first, Record) and (method := vars(first.cls).get(name.split(".")[-1])):
             return call(method.fget if isinstance(method, property) else method, given, named)
         return (
@@ -74,6 +96,21 @@ def call(
     if callable(function) and readable(method := type(function).__call__):
         return call(method, [function, *given], named)
     return _run_here(function, given, named)
+
+
+def _into(function: Value, given: Sequence[Value], named: dict[str, Value]) -> Value:
+    """One of NumPy's functions with `out`, and perhaps with `where`."""
+    target = named.pop("out")
+    is_masked = target is not None and isinstance(function, np.ufunc)
+    mask = named.pop("where", None) if is_masked else None
+    result = call(function, given, named)
+    if target is None:
+        return result
+    result = result if mask is None else call(np.where, [mask, result, target])
+    if isinstance(target, Number):
+        emit.refuse("`out` has no dimensions", "Use np.where, or leave out vectorize=True")
+    members.put(target := values.settled(target), ..., result, "out")
+    return target
 
 
 def _is_library(function: object) -> bool:
@@ -135,6 +172,7 @@ def inline(closure: Closure, given: Sequence[Value], named: Mapping[str, Value])
             result = None
         with frame.at(closure.node):
             statements.returned(frame, result)
+    frame.names = frame.last_names
     frame.is_mixed = sum(it.meeting is frame.end for it in emit.writer().arrivals) > 1
     return frame.end
 
@@ -196,7 +234,7 @@ def _run_here(function: Value, given: Sequence[Value], named: Mapping[str, Value
     of = function if owner is None or isinstance(owner, ModuleType) else type(owner)
     home = getattr(of, "__module__", None) or ("numpy" if isinstance(function, np.ufunc) else "")
     name = getattr(function, "__name__", type(function).__name__)
-    is_pure = home.startswith(PURE) and not any(it in f"{home}.{name}".lower() for it in IMPURE)
+    is_pure = home.startswith(PURE) and not IMPURE.search(name.lower())
     if "random" in home or name == "rvs":
         emit.refuse(
             "three nodes must get the same result, so they draw no random numbers",

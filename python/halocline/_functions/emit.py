@@ -52,6 +52,8 @@ class Scope:
     is_loop: bool = False
     #: The clock when some lines last parted from the others here, or else 0.
     parted: int = 0
+    #: For a short loop: the hint that unrolls it.
+    site: Site | None = None
     #: Results that are at hand.
     known: dict[object, Any] = field(default_factory=dict)
 
@@ -70,6 +72,8 @@ class Writer:
     spoiled: list[Buffer] = field(default_factory=list)
     #: The table for each array that was frozen, by its identity, with that array.
     frozen: dict[int, tuple[object, Any]] = field(default_factory=dict)
+    #: For each time that two buffers became twins, when the younger was made.
+    twinned: list[int] = field(default_factory=list)
     last_failure: str = ""
 
     def tick(self) -> int:
@@ -88,7 +92,12 @@ def rules() -> Rules:
 
 
 def refuse(why: str, remedy: str) -> NoReturn:
-    position = writer().position
+    own = writer()
+    # What differs between a loop's turns may be known once they are written one by one.
+    for site in (it.site for it in reversed(own.scopes) if it.site):
+        own.hints[site] = True
+        raise Restart
+    position = own.position
     text = f"`{position.text}`: " if position.text else ""
     raise Unsupported(f"{position.place}: {text}{why}. {remedy}.")
 
@@ -201,6 +210,13 @@ def fail(error: type[BaseException], *message: Part) -> NoReturn:
     raise Ended
 
 
+def stop(*message: Part) -> NoReturn:
+    """Fails a line on which Python would have gone on, so no `except` catches it."""
+    statement("raise", *message)
+    writer().last_failure = f"{writer().position.place}: {message[0]}"
+    raise Ended
+
+
 def fail_if(test: Atom, error: type[BaseException], *message: Part) -> None:
     if test == TRUE:
         fail(error, *message)
@@ -220,6 +236,15 @@ def check_fresh(buffer: Buffer) -> None:
             "arrays on different paths",
             "Give that name a .copy(), or fill one array on every path",
         )
+
+
+def make_twins(a: Buffer, b: Buffer) -> bool:
+    """Returns whether that is news."""
+    if a is b or b in a.twins:
+        return False
+    a.twins[b] = b.twins[a] = None
+    writer().twinned.append(max(a.born, b.born))
+    return True
 
 
 def change(kind: str, buffer: Buffer, *parts: Part) -> None:

@@ -51,7 +51,10 @@ def _value(frame: Frame, node: ast.expr) -> Value:
             return frozenset(values.fixed(tuple(_spread(frame, parts)), "a set's items"))
         case ast.Dict(keys, items) if None not in keys:
             names = values.fixed(tuple(value(frame, it) for it in keys if it), "a dict's keys")
-            return dict(zip(names, values.settled(tuple(_spread(frame, items))), strict=True))
+            return values.Dict(dict(zip(names, _spread(frame, items), strict=True)))
+        case ast.NamedExpr(target, given) if frame.scope is emit.writer().scopes[-1]:
+            statements.assign(frame, target, value(frame, given))
+            return frame.find(target.id)
         case ast.ListComp():
             return _comprehension(frame, node)
         case ast.BinOp():
@@ -166,7 +169,7 @@ def _call(frame: Frame, node: ast.Call) -> Value:
 
 
 def _comprehension(frame: Frame, node: ast.ListComp | ast.GeneratorExp) -> List:
-    result, inner = lists.made([]), replace(frame, names=dict(frame.names))
+    result, inner = lists.made([]), replace(frame, names=dict(frame.names), scope=None)
 
     def visit(loops: Sequence[ast.comprehension]) -> None:
         if not loops:
@@ -183,7 +186,9 @@ def _comprehension(frame: Frame, node: ast.ListComp | ast.GeneratorExp) -> List:
             statements.assign(inner, loops[0].target, item)
             passing(loops[0].ifs)
 
-        sequences.visit(value(inner, loops[0].iter), each)
+        source = value(inner, loops[0].iter)
+        with inner.at(loops[0].iter):
+            sequences.visit(source, each)
 
     visit(node.generators)
     return result

@@ -38,8 +38,11 @@ class Frame:
     end: Meeting
     #: For each enclosing loop: what `break` and `continue` do.
     loops: list[tuple[Callable[[], None], Callable[[], None]]] = field(default_factory=list)
-    #: Whether it has returned by several paths, so that `names` holds only what one of them left.
+    #: Its names at a `return`, for its closures. They cannot be used if it has several.
+    last_names: dict[str, Value] = field(default_factory=dict)
     is_mixed: bool = False
+    #: That of the present statement. Only there may an expression assign a name.
+    scope: emit.Scope | None = None
 
     def at(self, node: ast.AST) -> AbstractContextManager[None]:
         site, rules = (*self.caller.site, node), self.closure.rules

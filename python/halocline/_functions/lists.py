@@ -1,16 +1,18 @@
-"""Lists. One that changes in a loop or a branch lives in buffers, and holds numbers or tuples."""
+"""Lists. One that changes in a loop or a branch lives in buffers."""
 
 from __future__ import annotations
 
 from collections.abc import Iterator, Sequence
 from typing import Any, NoReturn, TypeAlias
 
-from . import emit, kinds, ops, values
-from .code import TRUE, ZERO, Atom, Buffer
+from . import arrays, emit, kinds, ops, values
+from .arrays import Outer, View
+from .code import ONE, TRUE, ZERO, Atom, Buffer, Constant
+from .kinds import Kind
 from .numbers import Number
-from .values import Column, List, Value
+from .values import Column, Lines, List, Value
 
-#: What a list's items are like: the kinds of a number, or a tuple of layouts.
+#: What a list's items are like: a set of the kinds of a number, the kind of a line, or a tuple.
 Layout: TypeAlias = Any
 EMPTY: Layout = frozenset()
 
@@ -31,15 +33,25 @@ def made(items: Sequence[Value]) -> List:
 def columns(layout: Layout) -> Any:
     if isinstance(layout, tuple):
         return tuple(map(columns, layout))
+    if isinstance(layout, Kind):
+        return Lines(layout, emit.scratch(layout.type), emit.scratch("int64"))
     return Column(tuple(sorted(layout)), emit.scratch(kinds.holder(layout)), emit.scratch("int64"))
 
 
+def _leaves(columns: Any) -> list[Column | Lines]:
+    return (
+        [it for own in columns for it in _leaves(own)] if isinstance(columns, tuple) else [columns]
+    )
+
+
+def _by_item(column: Column | Lines) -> list[Buffer]:
+    """Its buffers that have a cell for each item."""
+    return [column.ends] if isinstance(column, Lines) else [column.cells, column.tags]
+
+
 def buffers(columns: Any) -> Iterator[Buffer]:
-    if isinstance(columns, tuple):
-        for it in columns:
-            yield from buffers(it)
-    else:
-        yield from (columns.cells, columns.tags)
+    for it in _leaves(columns):
+        yield from dict.fromkeys([*_by_item(it), it.cells])
 
 
 def layout_of(value: Value) -> Layout | None:
@@ -49,13 +61,17 @@ def layout_of(value: Value) -> Layout | None:
         return None if None in inner else inner
     if isinstance(value, Number | Column):
         return frozenset(value.flags if isinstance(value, Number) else value.kinds)
-    return None
+    is_line = isinstance(value, View) and [type(it) is Outer for it in value.shape] == [False]
+    return value.kind if is_line or isinstance(value, Lines) else None
 
 
 def covering(layouts: Sequence[Layout | None]) -> Layout | None:
     given = [it for it in layouts if it != EMPTY]
     if all(isinstance(it, frozenset) for it in given):
         return EMPTY.union(*given)
+    lines = [it for it in given if isinstance(it, Kind)]
+    if len(lines) == len(given) and (len(set(lines)) == 1 or all(it.is_float for it in lines)):
+        return kinds.widest(lines)
     tuples = [it for it in given if isinstance(it, tuple)]
     if len(tuples) < len(given) or len(set(map(len, tuples))) > 1:
         return None
@@ -74,6 +90,16 @@ def move_to_columns(lists: Sequence[List], layout: Layout) -> NoReturn:
     raise emit.Restart
 
 
+def unroll(it: List) -> None:
+    """Starts again if the list's items could be known one by one."""
+    hints = emit.writer().hints
+    if any(site not in hints for site in it.loops):
+        hints |= dict.fromkeys(it.loops, True)
+        for site in it.sites:
+            hints.pop(site, None)
+        raise emit.Restart
+
+
 def _prepare(it: List, *items: Value) -> None:
     """Makes sure that the list can be changed here, and can take these items."""
     if not it.sites:
@@ -83,7 +109,7 @@ def _prepare(it: List, *items: Value) -> None:
     layout = covering([contents(it), *map(layout_of, items)])
     if layout is None:
         emit.refuse(
-            "a list that changes in a loop or a branch can hold only numbers, or tuples of them",
+            "a list that changes in a loop or a branch can hold only numbers, 1-D arrays or tuples",
             "Fill the rows of np.empty((rows, length)) instead",
         )
     if it.columns is None or layout != contents(it):
@@ -99,6 +125,10 @@ def length(it: List) -> Atom:
 def item(columns: Any, place: Atom) -> Value:
     if isinstance(columns, tuple):
         return tuple(item(it, place) for it in columns)
+    if isinstance(columns, Lines):
+        start = _start(columns, place)
+        length = ops.subtract(ops.load(columns.ends, place), start)
+        return View(columns.kind, (length,), columns.cells, start, (ONE,))
     if not columns.kinds:
         emit.fail(IndexError, "the list is empty")
     atom = ops.load(columns.cells, place)
@@ -108,10 +138,34 @@ def item(columns: Any, place: Atom) -> Value:
     return Number(atom, {kind: ops.equal(tag, k) for k, kind in enumerate(columns.kinds)})
 
 
+def _start(lines: Lines, place: Atom) -> Atom:
+    before = ops.load(lines.ends, ops.binary("maximum", ops.subtract(place, 1), 0))
+    return ops.choose(ops.equal(place, 0), 0, before)
+
+
+def _append_line(lines: Lines, place: Atom, line: View) -> None:
+    """It goes after all that the list ever held, since names may still stand for those."""
+    start = ops.length(lines.cells)
+    with emit.when(ops.differ(start, _start(lines, place))):
+        emit.stop("an array is appended to a list that has lost some; make a new list")
+    end = ops.add(start, arrays.extent(line.shape[0]))
+    # No cell that has a twin is changed.
+    twins, lines.cells.twins = lines.cells.twins, {}
+    emit.change("resize", lines.cells, end)
+    arrays.fill(View(lines.kind, line.shape, lines.cells, start, (ONE,)), line)
+    emit.change("store", lines.ends, place, end)
+    lines.cells.twins = twins
+    for it in (line.buffer, *line.buffer.twins):
+        emit.make_twins(lines.cells, it)
+
+
 def _store(columns: Any, place: Atom, value: Value) -> None:
     if isinstance(columns, tuple):
         for column, it in zip(columns, value, strict=True):
             _store(column, place, it)
+        return
+    if isinstance(columns, Lines):
+        _append_line(columns, place, value)
         return
     tag: Atom = ZERO
     for kind, flag in value.flags.items():
@@ -121,10 +175,12 @@ def _store(columns: Any, place: Atom, value: Value) -> None:
 
 
 def resize(it: List, count: Atom) -> None:
+    if it.is_taken:
+        it.born = -1
     _prepare(it)
     if it.columns is None:
         del it.items[values.known_atom(count) :]
-    for buffer in buffers(it.columns or ()):
+    for buffer in (own for column in _leaves(it.columns or ()) for own in _by_item(column)):
         emit.change("resize", buffer, count)
 
 
@@ -134,6 +190,9 @@ def append(it: List, value: Value) -> None:
     if it.columns is None:
         it.items.append(value)
         return
+    it.loops |= {
+        scope.site for scope in emit.writer().scopes if scope.site and scope.parted > it.born
+    }
     place = length(it)
     resize(it, ops.add(place, 1))
     _store(it.columns, place, value)
@@ -141,14 +200,12 @@ def append(it: List, value: Value) -> None:
 
 def put(it: List, index: Atom, value: Value) -> None:
     value, place = values.settled(value), ops.index(index, length(it), "a list")
-    if it.columns is None:
-        try:
-            known = values.known_atom(place)
-        except values.Unknown:
-            it.born = -1
-        else:
-            _prepare(it, value)
-            it.items[known] = value
-            return
+    if it.is_taken or not isinstance(place, Constant):
+        it.born = -1
     _prepare(it, value)
+    if it.columns is None:
+        it.items[values.known_atom(place)] = value
+        return
+    if any(isinstance(column, Lines) for column in _leaves(it.columns)):
+        emit.refuse("an array in a list is replaced in a loop or a branch", "Use a 2-D array")
     _store(it.columns, place, value)

@@ -46,7 +46,9 @@ def attribute(owner: Value, name: str) -> Value:
             return Method(found, (owner,))
         if family == "str" and hasattr(owner, name):
             return getattr(owner, name)
-    elif not isinstance(owner, Outer | Range | Items | Message | Method):
+    elif isinstance(owner, Range) and name in vars(owner):
+        return integer(getattr(owner, name))
+    elif not isinstance(owner, Outer | Range | Items | Message | Method | values.Text):
         try:
             found = getattr(owner, name)
         except AttributeError as cause:
@@ -81,11 +83,6 @@ def _of_array(owner: Array | Number, name: str) -> Value:
             AttributeError, f"the function gets NumPy arrays and numbers, which have no {name}"
         )
     return emit.refuse(f"on the cluster, an array has no {name}", versions.ELSEWHERE)
-
-
-def are_numbers(items: Sequence[Value]) -> bool:
-    """Whether they are all numbers, or all tuples of equally many."""
-    return lists.covering([lists.layout_of(it) for it in items]) is not None
 
 
 def get(owner: Value, key: Value, name: str) -> Value:
@@ -139,6 +136,8 @@ def put(owner: Value, key: Value, value: Value, name: str) -> None:
         calls.call(attribute(owner, "__setitem__"), [key, value])
     elif isinstance(owner, List) and not isinstance(key, slice):
         lists.put(owner, values.number(key).as_index(), value)
+    elif isinstance(owner, values.Dict) and emit.is_certain_since(owner.born):
+        owner[values.fixed(key, "a dict's key")] = values.settled(value)
     else:
         emit.refuse(f"this part of {values.described(owner)} cannot be assigned", "Use an array")
 

@@ -18,7 +18,7 @@ from .arrays import Length, Outer, View
 from .code import FALSE, ONE, TRUE, ZERO, Atom, Body, Buffer, Type, Variable
 from .kinds import Kind
 from .numbers import Number
-from .values import UNSET, Conflict, List, Maybe, Range, Record, Value
+from .values import UNSET, Conflict, List, Maybe, Range, Record, Text, Value
 
 #: More passes over a loop than the types in it could ever need.
 MOST_PASSES = 40
@@ -58,7 +58,7 @@ def same(a: Value, b: Value) -> bool:
         return a.cls is b.cls and all(map(same, a.fields.values(), b.fields.values()))
     if isinstance(a, Maybe) and isinstance(b, Maybe):
         return (a.is_none, a.is_unset) == (b.is_none, b.is_unset) and same(a.value, b.value)
-    is_plain = isinstance(a, Number | View | Outer | Range | Conflict | str)
+    is_plain = isinstance(a, Number | View | Outer | Range | Conflict | Text | str)
     return a is b or (is_plain and type(a) is type(b) and a == b)
 
 
@@ -138,6 +138,10 @@ class Meeting:
             ends = zip(*((it.start, it.stop, it.step) for it in given), strict=True)
             return Range(*(self._atom(it, "int64", is_new) for it in ends))
         others = [it for it in given if not same(first, it)]
+        if all(isinstance(it, str | Text) for it in given) and (others or isinstance(first, Text)):
+            texts = [Text.of(it).flags for it in given]
+            tests = {k: [it.get(k, FALSE) for it in texts] for own in texts for k in own}
+            return Text({k: self._atom(it, "bool", is_new) for k, it in tests.items()})
         if not others and (isinstance(first, str) or first is UNSET):
             return first
         return _conflict(first, others[0] if others else first)
@@ -218,6 +222,8 @@ class Meeting:
         if isinstance(target, Number):
             yield target.atom, source.atom
             yield from ((it, source.flags.get(kind, FALSE)) for kind, it in target.flags.items())
+        elif isinstance(target, Text):
+            yield from ((it, Text.of(source).flags.get(k, FALSE)) for k, it in target.flags.items())
         elif isinstance(target, View):
             yield target, source
         elif isinstance(target, Range):
@@ -274,10 +280,7 @@ class Meeting:
         for a, b in pairs:
             if a is b and a in self._own:
                 emit.check_fresh(a)
-        new = [(a, b) for a, b in found if a is not b and b not in a.twins]
-        for a, b in new:
-            a.twins[b] = b.twins[a] = None
-        return bool(new)
+        return sum(emit.make_twins(a, b) for a, b in found) > 0
 
 
 class Head(Meeting):
@@ -295,7 +298,7 @@ class Head(Meeting):
             for it, may in zip(entry, assigned, strict=True)
         )
         for _ in range(MOST_PASSES):
-            earlier, spoiled = list(own.arrivals), len(own.spoiled)
+            earlier, spoiled, twinned = list(own.arrivals), len(own.spoiled), len(own.twinned)
             place.clear()
             for it in self._own:
                 if isinstance(it, Buffer):
@@ -305,8 +308,10 @@ class Head(Meeting):
             ends = self.taken()
             wider = self._common([head, *(it.value for it in ends)])
             are_twins_new = [self._note_twins(wider, it.value) for it in (*ends, start)]
-            is_spoiled = any(self._lasts(it) for it in own.spoiled[spoiled:])
+            births = (*(it.born for it in own.spoiled[spoiled:]), *own.twinned[twinned:])
+            is_spoiled = any(it < self._began for it in births)
             if same(wider, head) and not any(are_twins_new) and not is_spoiled:
+                self._begin_buffers(head, start)
                 for arrival in (*ends, start):
                     self._move(head, arrival)
                 return head
@@ -314,6 +319,15 @@ class Head(Meeting):
         return emit.refuse(
             "the types in this loop keep changing", "Give each name one type before it"
         )
+
+    def _begin_buffers(self, head: Value, start: Arrival) -> None:
+        """Those that hold nothing yet are made empty, or the loop's others might reuse them."""
+        filled = {getattr(it, "buffer", it) for it, _ in self._pairs(head, start.value)}
+        every = [getattr(it, "buffer", it) for it, _ in self._pairs(head, head)]
+        with start.resumed():
+            for it in every:
+                if isinstance(it, Buffer) and it in self._own and it not in filled:
+                    emit.statement("allocate", it, ZERO)
 
 
 def _members(value: tuple[Value, ...] | Record | List) -> Sequence[Value]:

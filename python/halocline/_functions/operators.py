@@ -12,7 +12,7 @@ from . import arrays, calls, emit, lists, merging, numbers, ops, sequences, valu
 from .arrays import Array, Outer, View
 from .code import FALSE, TRUE, Atom
 from .numbers import Number, boolean
-from .values import Items, List, Maybe, Message, Range, Record, Value
+from .values import Items, List, Maybe, Message, Range, Record, Text, Value
 
 #: The name of each operator in a program, and in Python's `operator`.
 BINARY: dict[type, tuple[str, str]] = {
@@ -125,7 +125,7 @@ def truth(value: Value) -> Atom:
         return arrays.truth(value)
     if isinstance(value, List | Range):
         return ops.differ(sequences.items(value).length, 0)
-    if isinstance(value, Outer | Record | Items | Message) or hasattr(value, "__array__"):
+    if isinstance(value, Outer | Record | Items | Message | Text) or hasattr(value, "__array__"):
         values.unusable(value, "a condition")
     return TRUE if value else FALSE
 
@@ -152,6 +152,9 @@ def _equal(left: Value, right: Value) -> Atom | None:
     if left is None or right is None:
         return _identical(left, right)
     left, right = values.definite(left), values.definite(right)
+    if isinstance(left, str | Text) and isinstance(right, str | Text):
+        own, other = Text.of(left).flags, Text.of(right).flags
+        return ops.either(*(ops.both(it, other.get(text, FALSE)) for text, it in own.items()))
     if isinstance(left, tuple) and isinstance(right, tuple):
         if len(left) != len(right):
             return FALSE
@@ -179,7 +182,10 @@ def _identical(left: Value, right: Value) -> Atom:
                 return FALSE
             is_bool = other.has(lambda it: it.is_bool and (it.is_python or emit.rules().is_numba))
             return ops.both(is_bool, ops.equal(other.truth, one.atom))
-    own = [isinstance(values.definite(it), Number | Array | List | tuple) for it in (left, right)]
+    own = [
+        isinstance(values.definite(it), Number | Array | List | Text | tuple)
+        for it in (left, right)
+    ]
     if all(own):
         emit.refuse("`is` depends on where Python keeps a value", "Use ==, or np.isnan for NaN")
     return TRUE if left is right else FALSE

@@ -14,6 +14,10 @@ from .kinds import FLOAT64, INT64, Kind
 from .numbers import Number, integer, one_of
 from .values import Items, List, Range, Record, Value
 
+#: A loop over more known numbers than this is unrolled only if it must be.
+FEW_ITEMS = 8
+MOST_UNROLLED = 400
+
 
 def count(start: Atom, stop: Atom, step: Atom) -> Atom:
     """The length of a range."""
@@ -32,6 +36,32 @@ def listed(value: Value) -> Sequence[Value] | None:
     if isinstance(value, Mapping | str):
         return [values.lifted(it) for it in value]
     return value if isinstance(value, tuple) else None
+
+
+def are_numbers(known: Sequence[Value]) -> bool:
+    """Whether they are all numbers, or all tuples of equally many."""
+    layout = lists.covering([lists.layout_of(it) for it in known])
+    return all(
+        isinstance(it, frozenset) for it in (layout if isinstance(layout, tuple) else [layout])
+    )
+
+
+def unrolled(value: Value) -> Sequence[Value] | None:
+    """Its items, if a loop over it is to be written once for each."""
+    own = emit.writer()
+    if isinstance(value, List) and not emit.rules().is_library:
+        value.is_taken = True
+    if own.hints.get((*own.position.site, "unrolled")):
+        return unpacked(value)
+    known = listed(value)
+    return None if known and len(known) > FEW_ITEMS and are_numbers(known) else known
+
+
+def offer_to_unroll(length: Atom) -> None:
+    """Notes that the loop which has just begun can be unrolled, if anything in it is refused."""
+    own = emit.writer()
+    if isinstance(length, Constant) and length.value <= MOST_UNROLLED:
+        own.scopes[-1].site = (*own.position.site, "unrolled")
 
 
 def items(value: Value) -> Items:
@@ -103,6 +133,8 @@ def unpacked(value: Value, wanted: int | None = None) -> Sequence[Value]:
     if found is None:
         own = items(value)
         if wanted is None and not isinstance(own.length, Constant):
+            if isinstance(value, List):
+                lists.unroll(value)
             emit.refuse("the number of these items is not known before the job", "Use a loop")
         wanted = values.known_atom(own.length) if wanted is None else wanted
         is_wrong = ops.differ(own.length, wanted)
@@ -115,12 +147,13 @@ def unpacked(value: Value, wanted: int | None = None) -> Sequence[Value]:
 
 def visit(value: Value, work: Callable[[Value], None]) -> None:
     """Does some work for each item. The work may assign no names that outlast it."""
-    if (known := listed(values.definite(value))) is not None:
+    if (known := unrolled(values.definite(value))) is not None:
         for it in known:
             work(it)
         return
     own = items(value)
     with emit.counting(ZERO, own.length) as place:
+        offer_to_unroll(own.length)
         work(own.item(place))
 
 
@@ -171,9 +204,16 @@ def _stacked(rows: Sequence[Array | Number], kind: Kind) -> View:
 
 
 def _of_columns(given: List, if_empty: Kind) -> Array:
+    if isinstance(lines := given.columns, values.Lines):
+        rows = lists.length(given)
+        length = ops.binary("floor_divide", ops.length(lines.cells), ops.binary("maximum", rows, 1))
+        with emit.counting(ZERO, rows) as row:
+            is_uneven = ops.differ(ops.load(lines.ends, row), ops.multiply(ops.add(row, 1), length))
+            emit.fail_if(is_uneven, ValueError, "an array is made from items of unlike lengths")
+        return arrays.copied(View.whole(lines.kind, (rows, length), lines.cells))
     columns = given.columns if isinstance(given.columns, tuple) else (given.columns,)
-    if any(isinstance(it, tuple) for it in columns):
-        emit.refuse("an array is made from a list of nested tuples", "Append flat tuples")
+    if not all(isinstance(it, values.Column) for it in columns):
+        emit.refuse("an array is made from tuples of more than numbers", "Append flat tuples")
     possible = [kind for it in columns for kind in it.kinds]
     shape = (lists.length(given), ops.constant("int64", len(columns)))
 

@@ -50,7 +50,7 @@ def reshaped(array: Array, shape: Shape) -> Array:
     if view.strides != arrays.c_strides(view.shape):
         # Whether NumPy would copy depends on lengths, so neither array may be changed unseen.
         copy = arrays.copied(view)
-        copy.buffer.twins[view.buffer] = view.buffer.twins[copy.buffer] = None
+        emit.make_twins(copy.buffer, view.buffer)
         view = copy
     return replace(view, shape=shape, strides=arrays.c_strides(shape))
 

@@ -4,18 +4,15 @@ from __future__ import annotations
 
 import ast
 import importlib
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 
-from . import emit, expressions, liveness, members, operators, ops, sequences, values
+from . import emit, expressions, liveness, loops, members, operators, ops, sequences, values
 from .arrays import View
-from .code import FALSE, ONE, TRUE, ZERO, Part
+from .code import FALSE, TRUE, Part
 from .frames import Frame
-from .merging import Head, Meeting
-from .numbers import integer
-from .values import UNSET, Message, Range, Value
+from .merging import Meeting
+from .values import UNSET, Message, Value
 
-#: A loop over more known numbers than this is not unrolled.
-MOST_UNROLLED = 8
 #: Contexts that only silence warnings, which the cluster never gives.
 QUIET = ("errstate", "catch_warnings")
 REMEDIES = {
@@ -29,6 +26,7 @@ REMEDIES = {
 
 def run(frame: Frame, body: Sequence[ast.stmt]) -> None:
     for node in body:
+        frame.scope = emit.writer().scopes[-1]
         with frame.at(node):
             _statement(frame, node)
 
@@ -61,7 +59,7 @@ def _statement(frame: Frame, node: ast.stmt) -> None:
         case ast.If():
             _branch(frame, node)
         case ast.For() | ast.While():
-            _loop(frame, node)
+            loops.Loop(frame, node).write()
         case ast.Break() | ast.Continue():
             frame.loops[-1][isinstance(node, ast.Continue)]()
         case ast.Raise():
@@ -97,6 +95,7 @@ def _stored_names(frame: Frame) -> set[str]:
 
 def returned(frame: Frame, value: Value) -> None:
     """A formula stays one if no other path returns."""
+    frame.last_names = dict(frame.names)
     if frame.end.is_reached() or emit.writer().scopes[-1].label is not frame.end:
         frame.end.leave(values.settled(value))
     frame.end.arrive(value)
@@ -137,91 +136,13 @@ def _branch(frame: Frame, node: ast.If) -> None:
     frame.hold(live, end.merged())
 
 
-def _loop(frame: Frame, node: ast.For | ast.While) -> None:
-    live, inside, end = frame.live.after[node], frame.live.inside[node], Meeting()
-    source = (
-        values.definite(expressions.value(frame, node.iter)) if isinstance(node, ast.For) else None
-    )
-    known = sequences.listed(source)
-    is_long = known and len(known) > MOST_UNROLLED and members.are_numbers(known)
-
-    def finish() -> None:
-        run(frame, node.orelse)
-        end.leave(frame.held(live))
-
-    def turn(go_on: Callable[[], None]) -> None:
-        frame.loops.append((lambda: end.leave(frame.held(live)), go_on))
-        try:
-            run(frame, node.body)
-        finally:
-            frame.loops.pop()
-        go_on()
-
-    with emit.inside(emit.block(end)):
-        if isinstance(node, ast.For) and known is not None and not is_long:
-            for item in known:
-                with emit.inside(emit.block(later := Meeting())):
-                    assign(frame, node.target, item)
-                    turn(lambda later=later: later.leave(frame.held(inside)))  # type: ignore[misc]
-                frame.hold(inside, later.merged())
-                if isinstance(source, values.List) and len(source.items) != len(known):
-                    emit.refuse("a list grows while a loop goes over it", "Loop over a copy")
-        else:
-            _repeat(frame, node, source, turn, finish)
-        finish()
-    frame.hold(live, end.merged())
-
-
-def _repeat(
-    frame: Frame,
-    node: ast.For | ast.While,
-    source: Value,
-    turn: Callable[[Callable[[], None]], None],
-    finish: Callable[[], None],
-) -> None:
-    inside, head = frame.live.inside[node], Head()
-    items = None if source is None or isinstance(source, Range) else sequences.items(source)
-
-    def go_on() -> None:
-        head.arrive(frame.held(inside))
-        emit.jump("continue", head)
-
-    def write(held: Sequence[Value]) -> None:
-        frame.hold(inside, held)
-        if isinstance(node, ast.While):
-            with emit.forever(head):
-                _leave_unless(frame, node.test, finish)
-                turn(go_on)
-            return
-        turns = Range(ZERO, items.length, ONE) if items else source
-        with emit.counting(turns.start, turns.stop, turns.step, head) as place:
-            assign(frame, node.target, items.item(place) if items else integer(place))
-            turn(go_on)
-
-    if isinstance(node, ast.For) and source is None:
-        emit.fail(TypeError, "None has no items")
-    may_change = liveness.assigned(node)
-    held = head.run(frame.held(inside), [it in may_change for it in inside], write)
-    if isinstance(node, ast.While):
-        raise emit.Ended
-    frame.hold(inside, held)
-
-
-def _leave_unless(frame: Frame, test: ast.expr, finish: Callable[[], None]) -> None:
-    is_over, names = ops.invert(expressions.condition(frame, test)), dict(frame.names)
-    if is_over == TRUE:
-        finish()
-    if is_over != FALSE:
-        with emit.when(is_over):
-            finish()
-    frame.names = names
-
-
 def _raise(frame: Frame, node: ast.Raise) -> None:
     error, given = (
         (node.exc.func, node.exc.args) if isinstance(node.exc, ast.Call) else (node.exc, [])
     )
     found = expressions.value(frame, error) if error else None
+    if found is None or isinstance(found, Message):
+        emit.stop("an exception that was caught is raised again")
     if not (isinstance(found, type) and issubclass(found, BaseException)):
         emit.refuse("only a new exception can be raised", 'Write raise ValueError("why")')
     emit.fail(found, *_message(frame, given))

@@ -37,6 +37,13 @@ class Input:
 
 
 @dataclass(frozen=True)
+class Plain:
+    """An argument that the function gets as it is, even if it is vectorized."""
+
+    value: object
+
+
+@dataclass(frozen=True)
 class Call:
     function: Any
     #: Each is an `Input`, or else an object that is the same for all lines.
@@ -49,6 +56,9 @@ class Call:
     dtypes: Sequence[Any] | None = None
     #: The lengths that the program may rely on.
     sizes: Mapping[str, int] = field(default_factory=dict)
+    #: Whether there are as many outputs as the function returns, all like the one that is listed.
+    is_open: bool = False
+    name: str = ""
 
     @property
     def inputs(self) -> list[Input]:
@@ -84,11 +94,16 @@ def _translated(call: Call, as_python: bool) -> Translation:
                 raise Unsupported(f"{writer.last_failure}, for every line") from None
 
 
+def name_of(function: object) -> str:
+    function = getattr(function, "func", function)
+    return str(getattr(function, "__name__", type(function).__name__))
+
+
 @contextmanager
 def _writing(call: Call, hints: dict[Site, Any]) -> Iterator[emit.Writer]:
-    function = getattr(call.function, "func", call.function)
-    name = getattr(function, "__name__", type(function).__name__)
-    token = emit.WRITER.set(emit.Writer(hints, emit.Position(place=name)))
+    token = emit.WRITER.set(
+        emit.Writer(hints, emit.Position(place=call.name or name_of(call.function)))
+    )
     try:
         yield emit.writer()
     finally:
@@ -119,7 +134,11 @@ class _Writing:
         else:
             (end := Meeting()).arrive(calls.call(call.function, given, named))
         returns: list[tuple[Arrival, Sequence[Value]]] = []
-        for arrival in end.taken():
+        arrivals = end.taken()
+        if call.is_open and arrivals:
+            count = max(len(sequences.listed(it.value) or [None]) for it in arrivals)
+            call = self._call = replace(call, outputs=[*call.outputs] * count)
+        for arrival in arrivals:
             with arrival.resumed():
                 returns.append((arrival, self._results(arrival.value)))
         if not returns:
@@ -145,6 +164,8 @@ class _Writing:
         return Translation(program, [it.dtype for it in types], sizes)
 
     def _argument(self, given: object) -> Value:
+        if isinstance(given, Plain):
+            return values.lifted(given.value)
         if not isinstance(given, Input):
             value = values.lifted(given)
             if self._call.other_dims is not None or not isinstance(value, Number):
@@ -177,7 +198,8 @@ class _Writing:
                 and self._call.other_dims is not None
             ):
                 emit.refuse(f"it gives {values.described(returned)}", f"Return a tuple of {count}")
-        found = sequences.unpacked(returned, count) if count > 1 else [returned]
+        is_tuple = count > 1 or (self._call.is_open and isinstance(returned, tuple))
+        found = sequences.unpacked(returned, count) if is_tuple else [returned]
         return [self._result(it, dims) for it, dims in zip(found, self._call.outputs, strict=True)]
 
     def _result(self, returned: Value, dims: Sequence[str]) -> Array | Number:

@@ -15,7 +15,7 @@ import numpy as np
 
 from . import arrays, emit
 from .arrays import Array, Formula, Outer, View
-from .code import Atom, Buffer, Constant, Part, Site
+from .code import TRUE, Atom, Buffer, Constant, Part, Site
 from .kinds import Kind
 from .numbers import Number
 
@@ -91,6 +91,26 @@ class Message:
 
 
 @dataclass(frozen=True)
+class Text:
+    """One of several strings, which can only be compared."""
+
+    flags: dict[str, Atom]
+
+    @classmethod
+    def of(cls, value: str | Text) -> Text:
+        return value if isinstance(value, Text) else cls({value: TRUE})
+
+
+@dataclass(frozen=True)
+class Lines:
+    """Arrays of one dimension in a list, end to end."""
+
+    kind: Kind
+    cells: Buffer
+    ends: Buffer
+
+
+@dataclass(frozen=True)
 class Column:
     """Numbers in a list. If they have several kinds, then `tags` holds the position of each's."""
 
@@ -107,8 +127,20 @@ class List:
     sites: tuple[Site, ...]
     born: int
     items: list[Value] = field(default_factory=list)
-    #: A column, or for a list of tuples a tuple of them.
+    #: A `Column` or `Lines`, or for a list of tuples a tuple of them.
     columns: Any = None
+    #: The hints that would unroll the loops in which it has grown.
+    loops: set[Site] = field(default_factory=set)
+    #: Whether a loop has taken its items one by one, and so would not see them change.
+    is_taken: bool = False
+
+
+class Dict(dict[object, Value]):
+    """One that the function has made, and may add to outside loops and branches."""
+
+    def __init__(self, entries: Mapping[Any, Value]) -> None:
+        super().__init__({key: settled(it) for key, it in entries.items()})
+        self.born = emit.writer().tick()
 
 
 class Unknown(Exception):
@@ -156,6 +188,12 @@ class _LiftedDict(Mapping[object, Value]):
     def __getitem__(self, key: object) -> Value:
         return lifted(self.given[key])
 
+    def __contains__(self, key: object) -> bool:
+        return key in self.given
+
+    def get(self, key: object, default: Value = None) -> Value:
+        return lifted(self.given[key]) if key in self.given else default
+
     def __iter__(self) -> Iterator[object]:
         return iter(self.given)
 
@@ -185,7 +223,7 @@ def known(value: Value) -> Any:
             return {key: known(it) for key, it in value.items()}
         case Number() | Array() | Outer() | List() | Maybe() | Conflict() | Record() | Items():
             raise Unknown
-        case Method() | Message():
+        case Method() | Message() | Text():
             raise Unknown
     return value
 

@@ -52,13 +52,8 @@ def named(name: str) -> Any:
 @cache
 def _homes() -> dict[str, str]:
     """The module of each name. Nothing is imported, so SciPy need not be installed."""
-    depths = {"scipy": 2, "numpy.linalg": 2, "numpy.fft": 2}
-    return {
-        name: ".".join(
-            name.split(".")[: max(n for k, n in {**depths, "": 1}.items() if name.startswith(k))]
-        )
-        for name in _loaded()
-    }
+    nested = ("scipy.", "numpy.linalg.", "numpy.fft.", "numpy.ma.")
+    return {name: ".".join(name.split(".")[: 1 + name.startswith(nested)]) for name in _loaded()}
 
 
 @cache

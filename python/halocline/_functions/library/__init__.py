@@ -21,6 +21,7 @@ from . import (  # noqa: F401
     fourier,
     joining,
     making,
+    masked,
     order,
     reductions,
     special,

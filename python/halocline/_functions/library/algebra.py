@@ -1,12 +1,13 @@
 """Products of matrices, least squares and polynomials."""
 
+import math
 from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 
 from ..primitives.python import refuse
-from ..primitives.whole import along, counted, floating, reduced
+from ..primitives.whole import along, arranged, counted, einsum_axes, floating, reduced
 from ..versions import version
 
 EPSILON = 2.0**-52
@@ -45,6 +46,19 @@ def _inner_product(a: Any, b: Any) -> Any:
 @version("numpy.vecdot")
 def _vecdot(x1: Any, x2: Any) -> Any:
     return _inner(np.asarray(x1), np.asarray(x2))
+
+
+@version("numpy.einsum")
+def _einsum(subscripts: Any, *operands: Any, optimize: Any = False) -> Any:
+    arrays = [np.asarray(it) for it in operands]
+    orders, count = einsum_axes(subscripts, *[it.ndim for it in arrays])
+    type = np.result_type(*arrays)
+    wide = [
+        np.asarray(arranged(it, order), float if type.kind == "f" else int)
+        for it, order in zip(arrays, orders, strict=True)
+    ]
+    product = math.prod(wide)
+    return np.asarray(np.sum(product, tuple(range(-count, 0))) if count else product, type)
 
 
 @version("numpy.outer")
@@ -185,6 +199,13 @@ def _pseudoinverse(a: Any, least: Any) -> Any:
     is_kept = lengths > least * np.max(lengths, initial=0)
     inverse = (rotation.T * np.where(is_kept, 1 / lengths**2, 0)) @ columns
     return inverse, np.count_nonzero(is_kept), np.sort(lengths)[::-1][: min(a.shape)]
+
+
+@version("numpy.linalg.matrix_rank")
+def _matrix_rank(A: Any) -> Any:
+    return _pseudoinverse(np.asarray(A), np.finfo(floating(np.asarray(A))).eps * max(np.shape(A)))[
+        1
+    ]
 
 
 @version("numpy.linalg.pinv", "scipy.linalg.pinv")

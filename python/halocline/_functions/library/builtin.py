@@ -6,7 +6,6 @@ from typing import Any
 import numpy as np
 
 from ..primitives.python import present, refuse, shorten, stop, unrolled
-from ..primitives.whole import ordering
 from ..versions import version
 
 
@@ -25,11 +24,64 @@ def _filter(function: Any, items: Any) -> Any:
     return [it for it in items if (it if function is None else function(it))]
 
 
+@version("builtins.next")
+def _next(items: Any, default: Any = ...) -> Any:
+    """Only of a generator that is written in the call, since that arrives as a list."""
+    if not isinstance(items, list):
+        refuse("an iterator that has a name")
+    if len(items):
+        return items[0]
+    if default is ...:
+        raise StopIteration
+    return default
+
+
+@version("itertools.groupby")
+def _groupby(iterable: Any, key: Any = None) -> Any:
+    cells = np.array(list(iterable))
+    if cells.ndim != 1:
+        refuse("items that are not numbers")
+    keys = cells if key is None else np.array([key(it) for it in cells])
+    starts = np.flatnonzero(np.append(True, keys[1:] != keys[:-1])[: len(cells)])
+    ends = np.append(starts[1:], len(cells))
+    return [(keys[start], cells[start:end]) for start, end in zip(starts, ends)]  # noqa: B905
+
+
+@version("itertools.combinations")
+def _combinations(iterable: Any, r: Any) -> Any:
+    items = list(iterable) if r == 2 else refuse("combinations of other than two")
+    return [(items[i], items[j]) for i in range(len(items)) for j in range(i + 1, len(items))]
+
+
+@version("itertools.product")
+def _product(first: Any, second: Any, /) -> Any:
+    others = list(second)
+    return [(a, b) for a in first for b in others]
+
+
+@version("itertools.pairwise")
+def _pairwise(iterable: Any) -> Any:
+    items = list(iterable)
+    return [(items[place - 1], items[place]) for place in range(1, len(items))]
+
+
+@version("functools.reduce")
+def _reduce(function: Any, items: Any, /, initial: Any = ...) -> Any:
+    rest = list(items)
+    result = rest.pop(0) if initial is ... else initial
+    for it in rest:
+        result = function(result, it)
+    return result
+
+
+@version("math.prod")
+def _prod(items: Any, *, start: Any = 1) -> Any:
+    return _reduce(lambda a, b: a * b, items, start)
+
+
 @version("builtins.sum")
 def _sum(items: Any, /, start: Any = 0) -> Any:
     total = start
-    if isinstance(items, np.ndarray) and items.ndim > 1:
-        return total + np.sum(items, axis=0)
     for it in items:
         total = total + it
     return total
@@ -79,11 +131,10 @@ def _max(items: Any, *, key: Any = None, default: Any = ...) -> Any:
 def _sorted(items: Any, /, *, key: Any = None, reverse: Any = False) -> Any:
     listed = list(items)
     keys = np.array([it if key is None else key(it) for it in listed])
-    if keys.ndim != 1:
-        refuse("items that are not numbers, without a key")
     if np.isnan(keys).any():
         stop("Python leaves a sequence with NaNs unsorted; use np.sort, or drop them")
-    order = len(keys) - 1 - ordering(keys[::-1])[::-1] if reverse else ordering(keys)
+    columns = keys[None] if keys.ndim == 1 else keys.T[::-1]
+    order = len(keys) - 1 - np.lexsort(columns[:, ::-1])[::-1] if reverse else np.lexsort(columns)
     return [listed[it] for it in order]
 
 
@@ -221,6 +272,18 @@ def _factorial(n: Any) -> Any:
     for factor in range(2, n + 1):
         product *= factor
     return product
+
+
+@version("math.comb")
+def _comb(n: Any, k: Any) -> Any:
+    if n < 0 or k < 0:
+        raise ValueError("comb needs numbers that are not negative")
+    count = int(k <= n)
+    for step in range(min(k, n - k)):
+        if count > 2**62 // (n - step):
+            stop("an integer is too large for the cluster; use math.lgamma")
+        count = count * int(n - step) // (step + 1)
+    return count
 
 
 @version("math.fsum")

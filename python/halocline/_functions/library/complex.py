@@ -43,10 +43,11 @@ class Complex:
         return self + other
 
     def __sub__(self, other: Any) -> Any:
-        return self + -other
+        own = as_complex(other)
+        return Complex(self.real - own.real, self.imag - own.imag)
 
     def __rsub__(self, other: Any) -> Any:
-        return -self + other  # type: ignore[operator]
+        return as_complex(other) - self
 
     def __mul__(self, other: Any) -> Any:
         if not isinstance(other, Complex):
@@ -118,6 +119,12 @@ def as_complex(value: Any) -> Any:
 @version("builtins.complex")
 def _complex(real: Any = 0.0, imag: Any = 0.0) -> Any:
     return Complex(float(real), float(imag))
+
+
+@version("numpy.where(complex)")
+def _where(condition: Any, x: Any, y: Any) -> Any:
+    yes, no = as_complex(x), as_complex(y)
+    return Complex(np.where(condition, yes.real, no.real), np.where(condition, yes.imag, no.imag))
 
 
 @version("numpy.angle")

@@ -1,6 +1,7 @@
 """SciPy's commonest distributions: `pdf`, `cdf`, `sf`, `ppf` and `isf`."""
 
 import math
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
@@ -50,8 +51,24 @@ def _extreme_rate(x: Any, c: Any) -> Any:
 
 
 def _extreme_quantile(below: Any, above: Any, c: Any) -> Any:
-    log = math.log(-math.log(below) if below < above else -math.log1p(-above))
-    return -log if c == 0 else -math.expm1(c * log) / c
+    return _extreme_quantile_at(math.log(_hazard(above, below)), c)
+
+
+def _extreme_quantile_at(log_rate: Any, c: Any) -> Any:
+    return -log_rate if c == 0 else -math.expm1(c * log_rate) / c
+
+
+def _hazard(below: Any, above: Any) -> Any:
+    """Minus the logarithm of the upper tail."""
+    return -math.log(above) if above < below else -math.log1p(-below)
+
+
+def _by_hazard(hazard: Any) -> Any:
+    return -math.expm1(-hazard), math.exp(-hazard)
+
+
+def _normal_tails(x: Any) -> Any:
+    return functions.normal_below(x), functions.normal_below(-x)
 
 
 def _extreme_density(x: Any, c: Any) -> Any:
@@ -61,6 +78,30 @@ def _extreme_density(x: Any, c: Any) -> Any:
 
 def _symmetric(quantile: Any, below: Any, above: Any) -> Any:
     return quantile(np.minimum(below, above)) * (1 if below < above else -1)
+
+
+@dataclass
+class Frozen:
+    """A distribution with its parameters."""
+
+    methods: Any
+    given: Any
+    named: Any
+
+    def pdf(self, x: Any) -> Any:
+        return self.methods["pdf"](x, *self.given, **self.named)
+
+    def cdf(self, x: Any) -> Any:
+        return self.methods["cdf"](x, *self.given, **self.named)
+
+    def sf(self, x: Any) -> Any:
+        return self.methods["sf"](x, *self.given, **self.named)
+
+    def ppf(self, q: Any) -> Any:
+        return self.methods["ppf"](q, *self.given, **self.named)
+
+    def isf(self, q: Any) -> Any:
+        return self.methods["isf"](q, *self.given, **self.named)
 
 
 def _register(name: str, shapes: tuple[str, ...], density: Any, tails: Any, quantile: Any) -> None:
@@ -73,7 +114,9 @@ def _register(name: str, shapes: tuple[str, ...], density: Any, tails: Any, quan
         rest = [named.get(it, {"loc": 0, "scale": 1}.get(it)) for it in names[len(given) :]]
 
         def checked(x: Any, *own: Any) -> Any:
-            is_sound = own[-1] > 0 and (name == "genextreme" or all(it > 0 for it in own[:-2]))
+            is_sound = own[-1] > 0 and (
+                name in ("genextreme", "genpareto") or all(it > 0 for it in own[:-2])
+            )
             return work(x, own[-2], own[-1], own[:-2]) if is_sound else np.nan
 
         return special(checked, np.asarray(x, float), *given, *rest)
@@ -86,6 +129,14 @@ def _register(name: str, shapes: tuple[str, ...], density: Any, tails: Any, quan
         def method_of(x: Any, /, *given: Any, **named: Any) -> Any:
             return applied(work, x, given, named)
 
+        methods[method] = method_of
+
+    @version(f"scipy.stats.{name}")
+    def frozen(*given: Any, **named: Any) -> Any:
+        return Frozen(methods, given, named)
+
+    methods: dict[str, Any] = {}
+
     offer("pdf", lambda x, loc, scale, own: density((x - loc) / scale, *own) / scale)
     offer("cdf", lambda x, loc, scale, own: tails((x - loc) / scale, *own)[0])
     offer("sf", lambda x, loc, scale, own: tails((x - loc) / scale, *own)[1])
@@ -97,7 +148,7 @@ _register(
     "norm",
     (),
     lambda x: math.exp(-x * x / 2) / math.sqrt(2 * math.pi),
-    lambda x: (functions.normal_below(x), functions.normal_below(-x)),
+    _normal_tails,
     lambda below, above: _symmetric(functions.normal_quantile, below, above),
 )
 _register(
@@ -139,15 +190,47 @@ _register(
     "genextreme",
     ("c",),
     _extreme_density,
-    lambda x, c: (math.exp(-_extreme_rate(x, c)), -math.expm1(-_extreme_rate(x, c))),
+    lambda x, c: _by_hazard(_extreme_rate(x, c))[::-1],
     _extreme_quantile,
 )
 _register(
     "gumbel_r",
     (),
     lambda x: _extreme_density(x, 0),
-    lambda x: (math.exp(-math.exp(-x)), -math.expm1(-math.exp(-x))),
+    lambda x: _by_hazard(math.exp(-x))[::-1],
     lambda below, above: _extreme_quantile(below, above, 0),
+)
+_register(
+    "lognorm",
+    ("s",),
+    lambda x, s: (
+        0.0
+        if x <= 0
+        else math.exp(-((math.log(x) / s) ** 2) / 2) / (s * x * math.sqrt(2 * math.pi))
+    ),
+    lambda x, s: _normal_tails(math.log(np.maximum(x, 0)) / s),
+    lambda below, above, s: math.exp(s * _symmetric(functions.normal_quantile, below, above)),
+)
+_register(
+    "weibull_min",
+    ("c",),
+    lambda x, c: 0.0 if x < 0 else c * math.exp(_power(x, c - 1) - x**c),
+    lambda x, c: _by_hazard(np.maximum(x, 0) ** c),
+    lambda below, above, c: _hazard(below, above) ** (1 / c),
+)
+_register(
+    "expon",
+    (),
+    lambda x: 0.0 if x < 0 else math.exp(-x),
+    lambda x: _by_hazard(np.maximum(x, 0)),
+    _hazard,
+)
+_register(
+    "genpareto",
+    ("c",),
+    lambda x, c: 0.0 if x < 0 or c * x <= -1 else _extreme_rate(x, -c) / (1 + c * x),
+    lambda x, c: _by_hazard(-math.log(_extreme_rate(np.maximum(x, 0), -c))),
+    lambda below, above, c: _extreme_quantile_at(-_hazard(below, above), -c),
 )
 
 

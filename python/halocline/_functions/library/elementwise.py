@@ -5,6 +5,7 @@ from typing import Any
 import numpy as np
 
 from ..primitives.cells import each_cell
+from ..primitives.python import stop
 from ..primitives.whole import floating
 from ..versions import version
 
@@ -24,7 +25,12 @@ def _float_power(x: Any, y: Any) -> Any:
     return np.power(x, y, dtype=float)
 
 
-@version("numpy.real", "numpy.conjugate", "ndarray.conj", "ndarray.conjugate")
+@version("numpy.conjugate")
+def _conjugate(x: Any) -> Any:
+    return np.copy(x)
+
+
+@version("numpy.real", "ndarray.conj", "ndarray.conjugate")
 def _real(x: Any) -> Any:
     return x
 
@@ -123,6 +129,17 @@ def _select(condlist: Any, choicelist: Any, default: Any = 0) -> Any:
     return result
 
 
+@version("numpy.piecewise")
+def _piecewise(x: Any, condlist: Any, funclist: Any) -> Any:
+    cells = np.atleast_1d(x)
+    result, tests = np.zeros_like(cells), [np.atleast_1d(it) for it in condlist]
+    if len(funclist) == len(tests) + 1:
+        tests.append(np.select(tests, [False] * len(tests), True))
+    for test, work in zip(tests, funclist, strict=True):
+        result[test] = work(cells[test]) if callable(work) else work
+    return result if np.ndim(x) else result[0]
+
+
 @version("numpy.heaviside")
 def _heaviside(x1: Any, x2: Any) -> Any:
     return np.where(np.equal(x1, 0), x2, np.maximum(np.sign(floating(x1, x2)(x1)), 0))
@@ -144,6 +161,19 @@ def _sinc(x: Any) -> Any:
 def _isin(element: Any, test_elements: Any, *, invert: Any = False) -> Any:
     listed = np.ravel(test_elements)
     return each_cell(lambda it: np.any(listed == it) != bool(invert), np.asarray(element))
+
+
+@version("numpy.putmask")
+def _putmask(a: Any, mask: Any, values: Any) -> None:
+    if np.ndim(values) and np.shape(values) != a.shape:
+        stop("putmask would repeat its values; use a[mask] = values")
+    a[...] = np.where(mask, values, a)
+
+
+@version("numpy.add.at")
+def _add_at(a: Any, indices: Any, b: Any) -> None:
+    for place, value in zip(*np.broadcast_arrays(np.atleast_1d(indices), b), strict=True):
+        a[place] += value
 
 
 @version("numpy.copyto")

@@ -4,7 +4,7 @@ from typing import Any
 
 import numpy as np
 
-from ..primitives.python import refuse
+from ..primitives.python import refuse, stop
 from ..primitives.whole import along, counted, floating
 from ..versions import version
 from .joining import pad
@@ -182,6 +182,67 @@ def _gaussian_filter1d(
     radius = int(truncate * sigma + 0.5)
     weights = np.exp(-0.5 * ((counted(2 * radius + 1) - radius) / float(sigma)) ** 2)
     return _correlate1d(input, weights / weights.sum(), axis, mode=mode, cval=cval)
+
+
+def _of_one_line(work: Any, input: Any, *given: Any, **named: Any) -> Any:
+    return work(input, *given, **named) if np.ndim(input) == 1 else refuse("several dimensions")
+
+
+@version("scipy.ndimage.uniform_filter")
+def _uniform_filter(input: Any, size: Any = 3, **named: Any) -> Any:
+    return _of_one_line(_uniform_filter1d, input, size, **named)
+
+
+@version("scipy.ndimage.gaussian_filter")
+def _gaussian_filter(input: Any, sigma: Any, **named: Any) -> Any:
+    return _of_one_line(_gaussian_filter1d, input, sigma, **named)
+
+
+@version("scipy.ndimage.median_filter")
+def _median_filter(input: Any, size: Any, *, mode: Any = "reflect", cval: Any = 0.0) -> Any:
+    def middles(windows: Any) -> Any:
+        if np.isnan(windows).any():
+            stop("what SciPy's median filter makes of a NaN is not defined; fill the gaps first")
+        return np.sort(windows)[:, size // 2]
+
+    return _of_one_line(lambda line: _moving(middles, line, size, 0, mode, cval), input)
+
+
+@version("scipy.signal.medfilt")
+def _medfilt(volume: Any, kernel_size: Any = 3) -> Any:
+    if kernel_size % 2 == 0:
+        raise ValueError("the window's length must be odd")
+    return _median_filter(volume, kernel_size, mode="constant")
+
+
+@version("scipy.ndimage.label")
+def _label(input: Any) -> Any:
+    def runs(line: Any) -> Any:
+        is_set = np.asarray(line, bool)
+        starts = is_set & np.diff(is_set, prepend=False)
+        return np.int32(np.cumsum(starts) * is_set), int(starts.sum())
+
+    return _of_one_line(runs, input)
+
+
+@version("scipy.signal.argrelextrema")
+def _argrelextrema(data: Any, comparator: Any, *, order: Any = 1) -> Any:
+    def extrema(line: Any) -> Any:
+        windows = _windows(line, 2 * order + 1, "nearest", 0)
+        others = np.delete(windows, order, 1)
+        return np.nonzero(comparator(line[:, None], others).all(1))
+
+    return _of_one_line(extrema, np.asarray(data))
+
+
+@version("scipy.signal.argrelmax")
+def _argrelmax(data: Any, *, order: Any = 1) -> Any:
+    return _argrelextrema(data, np.greater, order=order)
+
+
+@version("scipy.signal.argrelmin")
+def _argrelmin(data: Any, *, order: Any = 1) -> Any:
+    return _argrelextrema(data, np.less, order=order)
 
 
 @version("scipy.signal.savgol_filter")

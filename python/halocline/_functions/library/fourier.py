@@ -11,7 +11,7 @@ from .algebra import detrended
 from .complex import Complex, as_complex
 
 #: A length with a larger prime factor is transformed as a convolution of a handier length.
-LARGEST_FACTOR = 40
+LARGEST_FACTOR = 200
 
 
 def _least_factor(n: Any) -> Any:
@@ -21,38 +21,56 @@ def _least_factor(n: Any) -> Any:
     return n if n % factor else factor
 
 
+def _turns(n: Any, count: Any) -> Any:
+    """The first powers of the `n`th root of one that the transform uses."""
+    angles = counted(count) * (-2 * np.pi / n)
+    return Complex(np.cos(angles), np.sin(angles))
+
+
 def _by_factors(z: Any) -> Any:
     """Stockham's form of the fast transform, with one pass for each prime factor of the length.
 
-    Before a pass, there are `count` transforms of `done` cells each, of every `count`th input.
+    Before a pass, there are transforms of `done` cells each, of every `count * factor`th input.
     """
     n = len(z.real)
-    angles = counted(n) * (-2 * np.pi / n)
-    cosines, sines = np.cos(angles), np.sin(angles)
-    real, imag = np.zeros((2, n)), np.zeros((2, n))
-    real[0], imag[0] = z.real, z.imag
+    turns, sides = _turns(n, n), np.zeros((2, n), complex)
+    sides.real[0], sides.imag[0] = z.real, z.imag
     done, side = 1, 0
     while done < n:
         factor = _least_factor(n // done)
         count = n // (done * factor)
-        old_real, old_imag, new_real, new_imag = (
-            real[side],
-            imag[side],
-            real[1 - side],
-            imag[1 - side],
-        )
-        for k in range(done * factor):
-            first = k % done * count * factor
+        old, new, pairs = sides[side], sides[1 - side], np.zeros((2, factor // 2), complex)
+        for k in range(done):
             for own in range(count):
-                a, b, turn = old_real[first + own], old_imag[first + own], 0
-                for source in range(first + own + count, first + count * factor, count):
-                    turn = (turn + k * count) % n
-                    c, d = old_real[source], old_imag[source]
-                    a += c * cosines[turn] - d * sines[turn]
-                    b += c * sines[turn] + d * cosines[turn]
-                new_real[k * count + own], new_imag[k * count + own] = a, b
+                given, made = (
+                    old[k * count * factor + own :: count],
+                    new[k * count + own :: done * count],
+                )
+                if factor == 2:
+                    first, second = given[0], given[1] * turns[k * count]
+                    made[0], made[1] = first + second, first - second
+                else:
+                    _odd_butterfly(given, made, factor, turns, k * count, pairs)
         done, side = done * factor, 1 - side
-    return Complex(real[side], imag[side])
+    return sides[side]
+
+
+def _odd_butterfly(given: Any, made: Any, factor: Any, turns: Any, turn: Any, pairs: Any) -> None:
+    """Cells that mirror each other share their products, among the inputs and among the outputs."""
+    first = total = given[0]
+    sums, differences, step = pairs[0], pairs[1], len(turns.real) // factor
+    for r in range(1, factor // 2 + 1):
+        a, b = given[r] * turns[r * turn], given[factor - r] * turns[(factor - r) * turn]
+        sums[r - 1], differences[r - 1] = a + b, a - b
+        total = total + (a + b)
+    made[0] = total
+    for q in range(1, factor // 2 + 1):
+        even, odd = first, Complex(np.float64(0), np.float64(0))
+        for r in range(factor // 2):
+            root = turns[(r + 1) * q % factor * step]
+            even, odd = even + sums[r] * root.real, odd + differences[r] * root.imag
+        made[q] = Complex(even.real - odd.imag, even.imag + odd.real)
+        made[factor - q] = Complex(even.real + odd.imag, even.imag - odd.real)
 
 
 def _by_convolution(z: Any) -> Any:
@@ -66,8 +84,15 @@ def _by_convolution(z: Any) -> Any:
     signal[:n] = z * chirp.conjugate()
     kernel[:n] = chirp
     kernel[size - n + 1 :] = chirp[:0:-1]
-    product = (_by_factors(signal) * _by_factors(kernel)).conjugate()
-    return (_by_factors(product)[:n] * chirp).conjugate() / size
+    for step in range(3):
+        # The transform is inlined only once.
+        found = _by_factors(signal)
+        if step == 0:
+            signal[:] = kernel
+            kernel[:] = found
+        else:
+            signal[:] = (found * kernel).conjugate() if step == 1 else found
+    return (signal[:n] * chirp).conjugate() / size
 
 
 def _transform(z: Any) -> Any:
@@ -90,14 +115,14 @@ def _along(work: Any, a: Any, axis: Any) -> Any:
     return along(work, (z.real, z.imag), axis)
 
 
-def _scaled(z: Any, like: Any, norm: Any, is_inverse: Any) -> Any:
+def _scaled(z: Any, count: Any, like: Any, norm: Any, is_inverse: Any) -> Any:
     powers = {
         None: int(is_inverse),
         "backward": int(is_inverse),
         "ortho": 0.5,
         "forward": int(not is_inverse),
     }
-    scale, own = float(len(z.real)) ** powers[norm], floating(like)
+    scale, own = float(count) ** powers[norm], floating(like)
     return Complex(own(z.real / scale), own(z.imag / (-scale if is_inverse else scale)))
 
 
@@ -106,7 +131,7 @@ def _complex(a: Any, n: Any, axis: Any, norm: Any, is_inverse: Any) -> Any:
         count = len(real) if n is None else n
         z = Complex(_resized(real, count), _resized(imag, count) * (-1 if is_inverse else 1))
         whole = _transform(z)
-        return _scaled(whole[counted(count)], real, norm, is_inverse)
+        return _scaled(whole[counted(count)], count, real, norm, is_inverse)
 
     return _along(transform, a, axis)
 
@@ -124,11 +149,18 @@ def _ifft(a: Any, n: Any = None, axis: Any = -1, norm: Any = None) -> Any:
 @version("numpy.fft.rfft", "scipy.fft.rfft")
 def _rfft(a: Any, n: Any = None, axis: Any = -1, norm: Any = None) -> Any:
     def half(line: Any) -> Any:
-        whole = _fft(line, n, norm=norm)
-        count = len(whole.real)
-        # These are exactly real, which rounding would hide.
-        whole.imag[0 :: count // 2 if count % 2 == 0 else count] = 0
-        return whole[: count // 2 + 1]
+        """An even number of real cells are transformed as half as many complex ones."""
+        count = len(line) if n is None else n
+        cells, is_even = _resized(line, count), count % 2 == 0
+        parts = (cells[::2], cells[1::2]) if is_even else (cells, np.zeros(count))
+        z, places = _transform(Complex(*parts)), counted(count // 2 + 1)
+        result = z[places % len(z.real)]
+        if is_even:
+            mirror = z[-places % len(z.real)].conjugate()
+            result[:] = (result + mirror + (result - mirror) * _turns(count, len(places)) * -1j) / 2
+            result.imag[-1] = 0
+        result.imag[0] = 0
+        return _scaled(result, count, line, norm, False)
 
     return along(half, np.asarray(a), axis)
 

@@ -4,13 +4,15 @@ from typing import Any
 
 import numpy as np
 
-from ..primitives.python import refuse
+from ..primitives.python import is_listed, refuse
 from ..primitives.whole import along, counted
 from ..versions import version
 
 
 @version("numpy.concatenate")
 def _concatenate(arrays: Any, axis: Any = 0, *, dtype: Any = None) -> Any:
+    if not is_listed(arrays):
+        return _end_to_end(arrays, dtype) if axis in (0, -1, None) else refuse("that axis")
     if axis is None:
         return np.concatenate([np.ravel(it) for it in arrays], dtype=dtype)
     if min([np.ndim(it) for it in arrays]) == 0:
@@ -27,13 +29,51 @@ def _concatenate(arrays: Any, axis: Any = 0, *, dtype: Any = None) -> Any:
     return np.moveaxis(result, -1, axis)
 
 
+def _end_to_end(lines: Any, dtype: Any) -> Any:
+    if len(lines) == 0:
+        raise ValueError("there are no arrays to join")
+    if np.ndim(lines[0]) != 1:
+        refuse("a varying number of arrays, unless they have one dimension")
+    return np.array([it for line in lines for it in line], dtype)
+
+
+@version("numpy.array_split")
+def _array_split(ary: Any, indices_or_sections: Any) -> Any:
+    line, given = np.asarray(ary), indices_or_sections
+    if np.ndim(given):
+        ends = np.r_[0, np.asarray(given, int), len(line)]
+    else:
+        places = counted(int(given) + 1)
+        ends = places * (len(line) // int(given)) + np.minimum(places, len(line) % int(given))
+    return [line[ends[place] : ends[place + 1]] for place in range(len(ends) - 1)]
+
+
+@version("numpy.split")
+def _split(ary: Any, indices_or_sections: Any) -> Any:
+    if np.ndim(indices_or_sections) == 0 and len(ary) % indices_or_sections:
+        raise ValueError("the array cannot be split evenly")
+    return _array_split(ary, indices_or_sections)
+
+
+@version("numpy.trim_zeros")
+def _trim_zeros(filt: Any, trim: Any = "fb") -> Any:
+    line, places = np.asarray(filt), np.flatnonzero(filt)
+    if len(places) == 0:
+        return line[:0]
+    return line[places[0] if "f" in trim else 0 : places[-1] + 1 if "b" in trim else len(line)]
+
+
 @version("numpy.stack")
 def _stack(arrays: Any, axis: Any = 0) -> Any:
+    if not is_listed(arrays):
+        return np.moveaxis(np.array(arrays), 0, axis)
     return np.concatenate([np.expand_dims(it, axis) for it in arrays], axis)
 
 
 @version("numpy.hstack")
 def _hstack(tup: Any) -> Any:
+    if not is_listed(tup):
+        return _end_to_end([np.atleast_1d(it) for it in tup], None)
     parts = [np.atleast_1d(it) for it in tup]
     return np.concatenate(parts, min(parts[0].ndim - 1, 1))
 
@@ -44,13 +84,22 @@ def _in_a_row(*parts: Any) -> Any:
     return np.concatenate([np.atleast_1d(it) for it in parts], dtype=type)
 
 
+def _rows(items: Any) -> Any:
+    rows = np.array(items)
+    return rows[:, None] if rows.ndim == 1 else rows if rows.ndim == 2 else refuse("these arrays")
+
+
 @version("numpy.vstack")
 def _vstack(tup: Any) -> Any:
+    if not is_listed(tup):
+        return _rows(tup)
     return np.concatenate([np.atleast_2d(it) for it in tup])
 
 
 @version("numpy.column_stack")
 def _column_stack(tup: Any) -> Any:
+    if not is_listed(tup):
+        return _rows(tup).T
     return np.concatenate([it if np.ndim(it) == 2 else np.atleast_2d(it).T for it in tup], 1)
 
 
@@ -188,4 +237,4 @@ def _padded(array: Any, axis: Any, widths: Any, mode: Any, fills: Any) -> Any:
 
 @version("numpy.apply_along_axis")
 def _apply_along_axis(func1d: Any, axis: Any, arr: Any, *args: Any, **kwargs: Any) -> Any:
-    return along(lambda line: np.asarray(func1d(line, *args, **kwargs)), np.asarray(arr), axis)
+    return along(lambda line: np.array(func1d(line, *args, **kwargs)), np.asarray(arr), axis)

@@ -138,6 +138,45 @@ def _shape(a: Any) -> Any:
     return np.asarray(a).shape
 
 
+@version("numpy.broadcast_shapes")
+def _broadcast_shapes(*shapes: Any) -> Any:
+    return np.broadcast_arrays(*[np.broadcast_to(0, it) for it in shapes])[0].shape
+
+
+@version("numpy.ndindex")
+def _ndindex(*shape: Any) -> Any:
+    lengths = shape[0] if isinstance(shape[0], tuple) else shape
+    places = np.unravel_index(counted(math.prod(lengths)), lengths)
+    return zip(*[map(int, it) for it in places], strict=True)
+
+
+@version("numpy.diagonal", "ndarray.diagonal")
+def _diagonal(a: Any, offset: Any = 0) -> Any:
+    return _diag(a[max(-offset, 0) :, max(offset, 0) :]) if a.ndim == 2 else refuse("this array")
+
+
+@version("numpy.fill_diagonal")
+def _fill_diagonal(a: Any, val: Any) -> None:
+    places = counted(min(a.shape))
+    a[(places,) * a.ndim] = val
+
+
+@version("numpy.fromiter")
+def _fromiter(iter: Any, dtype: Any) -> Any:
+    return np.array(list(iter), dtype)
+
+
+@version("numpy.unravel_index")
+def _unravel_index(indices: Any, shape: Any) -> Any:
+    rest = np.asarray(indices)
+    if np.any((rest < 0) | (rest >= math.prod(shape))):
+        raise ValueError("an index is outside the shape")
+    places: Any = ()
+    for length in shape[::-1]:
+        rest, places = rest // length, (rest % length, *places)
+    return places
+
+
 @version("numpy.ndim")
 def _ndim(a: Any) -> Any:
     return np.asarray(a).ndim

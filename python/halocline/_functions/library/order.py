@@ -34,6 +34,19 @@ def _argsort(a: Any, axis: Any = -1, kind: Any = None, *, stable: Any = None) ->
     return along(ordering, np.asarray(a), axis)
 
 
+@version("numpy.lexsort")
+def _lexsort(keys: Any) -> Any:
+    order = np.arange(len(keys[0]))
+    for key in keys:
+        order[:] = order[ordering(key[order])]
+    return order
+
+
+@version("numpy.extract")
+def _extract(condition: Any, arr: Any) -> Any:
+    return np.ravel(arr)[np.flatnonzero(condition)]
+
+
 @version("numpy.partition")
 def _partition(a: Any, kth: Any, axis: Any = -1) -> Any:
     """A sorted array is partitioned at every place."""
@@ -122,6 +135,23 @@ def _unique(
     return results if len(results) > 1 else results[0]
 
 
+@version("numpy.union1d")
+def _union1d(ar1: Any, ar2: Any) -> Any:
+    return np.unique(np.append(ar1, ar2))
+
+
+@version("numpy.intersect1d")
+def _intersect1d(ar1: Any, ar2: Any) -> Any:
+    own = np.unique(np.asarray(ar1, np.result_type(np.asarray(ar1), np.asarray(ar2))))
+    return own[np.isin(own, ar2)]
+
+
+@version("numpy.setdiff1d")
+def _setdiff1d(ar1: Any, ar2: Any) -> Any:
+    own = np.unique(ar1)
+    return own[~np.isin(own, ar2)]
+
+
 @version("numpy.bincount")
 def _bincount(x: Any, weights: Any = None, minlength: Any = 0) -> Any:
     x = np.asarray(x)
@@ -139,18 +169,43 @@ def _histogram(
     a: Any, bins: Any = 10, range: Any = None, density: Any = None, weights: Any = None
 ) -> Any:
     cells = np.ravel(a)
-    if isinstance(bins, str):
-        refuse("a rule for the bins")
-    edges = np.asarray(bins) if np.ndim(bins) else _even_edges(cells, bins, range)
-    if np.any(edges[1:] < edges[:-1]):
-        raise ValueError("the bins must rise")
-    is_inside = (cells >= edges[0]) & (cells <= edges[-1])
-    places = np.minimum(np.searchsorted(edges, cells[is_inside], "right"), len(edges) - 1) - 1
+    edges = _edges(cells, bins, range)
+    is_inside = _is_inside(cells, edges)
+    places = _bin(cells[is_inside], edges)
     own = None if weights is None else np.ravel(weights)[is_inside]
     counts = np.bincount(places, own, len(edges) - 1)
     if density:
         return counts / np.float64(np.diff(edges)) / counts.sum(), edges
     return counts if own is None else counts.astype(own.dtype), edges
+
+
+@version("numpy.histogram2d")
+def _histogram2d(x: Any, y: Any, bins: Any = 10, range: Any = None) -> Any:
+    pair = bins if isinstance(bins, (tuple, list)) and len(bins) == 2 else (bins, bins)
+    ends = (None, None) if range is None else range
+    own = np.asarray(x), np.asarray(y)
+    rows, columns = [_edges(*it) for it in zip(own, pair, ends, strict=True)]
+    is_inside = _is_inside(own[0], rows) & _is_inside(own[1], columns)
+    places = _bin(own[0][is_inside], rows) * (len(columns) - 1) + _bin(own[1][is_inside], columns)
+    counts = np.bincount(places, minlength=(len(rows) - 1) * (len(columns) - 1))
+    return np.float64(counts).reshape(len(rows) - 1, len(columns) - 1), rows, columns
+
+
+def _edges(cells: Any, bins: Any, ends: Any) -> Any:
+    if isinstance(bins, str):
+        refuse("a rule for the bins")
+    edges = np.asarray(bins) if np.ndim(bins) else _even_edges(cells, bins, ends)
+    if np.any(edges[1:] < edges[:-1]):
+        raise ValueError("the bins must rise")
+    return edges
+
+
+def _is_inside(cells: Any, edges: Any) -> Any:
+    return (cells >= edges[0]) & (cells <= edges[-1])
+
+
+def _bin(cells: Any, edges: Any) -> Any:
+    return np.minimum(np.searchsorted(edges, cells, "right"), len(edges) - 1) - 1
 
 
 def _even_edges(cells: Any, count: Any, ends: Any) -> Any:
@@ -182,7 +237,7 @@ def _median(a: Any, axis: Any = None, *, keepdims: Any = False) -> Any:
     return reduced(_line_median, np.asarray(a), axis, keepdims)
 
 
-@version("numpy.nanmedian")
+@version("numpy.nanmedian", "bottleneck.nanmedian")
 def _nanmedian(a: Any, axis: Any = None, *, keepdims: Any = False) -> Any:
     return reduced(lambda line: _line_median(present(line)), np.asarray(a), axis, keepdims)
 

@@ -31,7 +31,11 @@ def _zeroed(a: Any, fill: Any) -> Any:
 
 
 @version("numpy.sum", "ndarray.sum")
-def _sum(a: Any, axis: Any = None, dtype: Any = None, *, keepdims: Any = False) -> Any:
+def _sum(
+    a: Any, axis: Any = None, dtype: Any = None, *, keepdims: Any = False, where: Any = None
+) -> Any:
+    if where is not None:
+        return _sum(np.where(where, a, np.asarray(a).dtype.type(0)), axis, dtype, keepdims=keepdims)
     return reduced(lambda line: _folded(line, dtype, np.add, 0), np.asarray(a), axis, keepdims)
 
 
@@ -81,7 +85,13 @@ def _moment(work: Any, a: Any, axis: Any, dtype: Any, keepdims: Any) -> Any:
 
 
 @version("numpy.mean", "ndarray.mean")
-def _mean(a: Any, axis: Any = None, dtype: Any = None, *, keepdims: Any = False) -> Any:
+def _mean(
+    a: Any, axis: Any = None, dtype: Any = None, *, keepdims: Any = False, where: Any = None
+) -> Any:
+    if where is not None:
+        count = _sum(np.broadcast_to(where, np.shape(a)), axis, keepdims=keepdims)
+        total = _sum(a, axis, float, keepdims=keepdims, where=where)
+        return np.asarray(total / count, floating(np.asarray(a)) if dtype is None else dtype)
     return _moment(lambda line: line_mean(line)[0], a, axis, dtype, keepdims)
 
 
@@ -251,6 +261,11 @@ def _nancumsum(a: Any, axis: Any = None, dtype: Any = None) -> Any:
 @version("numpy.nancumprod")
 def _nancumprod(a: Any, axis: Any = None, dtype: Any = None) -> Any:
     return _cumprod(_zeroed(a, 1), axis, dtype)
+
+
+# Bottleneck's have the same meanings.
+for _name in ("sum", "mean", "var", "std", "min", "max", "argmin", "argmax"):
+    version(f"bottleneck.nan{_name}")(globals()[f"_nan{_name}"])
 
 
 def _register_methods(name: str, reduction: Any, running: Any = None) -> None:

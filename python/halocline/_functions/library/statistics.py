@@ -342,6 +342,46 @@ def _iqr(x: Any, axis: Any = None, rng: Any = (25, 75), *, nan_policy: Any = "pr
     return _describing(lambda it: np.ptp(np.percentile(it, rng)), x, axis, nan_policy)
 
 
+@version("scipy.stats.gmean")
+def _gmean(a: Any, axis: Any = 0, *, nan_policy: Any = "propagate") -> Any:
+    return _describing(lambda it: np.exp(np.mean(np.log(it))), a, axis, nan_policy)
+
+
+@version("scipy.stats.median_abs_deviation")
+def _median_deviation(
+    x: Any, axis: Any = 0, *, scale: Any = 1.0, nan_policy: Any = "propagate"
+) -> Any:
+    unit = normal_quantile(0.75) if scale == "normal" else scale
+    return _describing(lambda it: np.median(np.abs(it - np.median(it))) / unit, x, axis, nan_policy)
+
+
+@version("scipy.stats.trim_mean")
+def _trim_mean(a: Any, proportiontocut: Any, axis: Any = 0) -> Any:
+    def mean(values: Any) -> Any:
+        count = int(proportiontocut * len(values))
+        if 2 * count > len(values):
+            raise ValueError("more than all the values would be cut")
+        return np.mean(np.sort(values)[count : len(values) - count]) + 0 * np.max(values, initial=0)
+
+    return _describing(mean, a, axis, "propagate")
+
+
+class Mode(NamedTuple):
+    mode: Any
+    count: Any
+
+
+@version("scipy.stats.mode")
+def _mode(a: Any, axis: Any = 0, nan_policy: Any = "propagate", keepdims: Any = False) -> Any:
+    def mode(line: Any) -> Any:
+        values, counts = np.unique(_by_policy(line, nan_policy), return_counts=True)
+        if len(values) == 0:
+            return Mode(line.dtype.type(np.nan), np.int64(0))
+        return Mode(line.dtype.type(values[counts.argmax()]), counts.max())
+
+    return reduced(mode, np.asarray(a), axis, keepdims)
+
+
 @version("scipy.stats.percentileofscore")
 def _percentileofscore(
     a: Any, score: Any, kind: Any = "rank", nan_policy: Any = "propagate"
@@ -356,6 +396,19 @@ def _percentileofscore(
     }
     return np.where(
         np.isnan(score) | np.isnan(values).any(), np.nan, counts[kind] * (50.0 / len(values))
+    )
+
+
+@version("scipy.stats.entropy")
+def _entropy(pk: Any, qk: Any = None, base: Any = None, axis: Any = 0) -> Any:
+    def entropy(first: Any, second: Any = None) -> Any:
+        p = first / np.sum(first, dtype=float)
+        logs = -np.log(p) if second is None else np.log(p / second * np.sum(second, dtype=float))
+        total = np.sum(np.where(p == 0, 0, p * logs))
+        return floating(first)(total if base is None else total / math.log(base))
+
+    return reduced(
+        entropy, np.asarray(pk) if qk is None else (np.asarray(pk), np.asarray(qk)), axis
     )
 
 

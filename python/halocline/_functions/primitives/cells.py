@@ -13,7 +13,7 @@ from ..code import FALSE, Atom
 from ..kinds import BOOL, FLOAT64, PYTHON_INT
 from ..numbers import Number
 from ..values import Value
-from ..versions import Primitive, primitive, version
+from ..versions import Primitive, named, primitive, version
 from .python import scalar
 
 #: NumPy's names, which programs use too.
@@ -162,10 +162,13 @@ def _log(x: Value, base: Value = None, /) -> Number:
     return log if base is None else numbers.binary("divide", log, _math("log", base))
 
 
-@primitive("numpy.where")
+@primitive("numpy.where", "xarray.where")
 def _where(condition: Value, x: Value = None, y: Value = None, /) -> Value:
     if x is None and y is None:
         return calls.call(np.nonzero, [condition])
+
+    if any(isinstance(it, values.Record) for it in (x, y)):
+        return calls.call(named("numpy.where(complex)"), [condition, x, y])
 
     def work(test: Number, yes: Number, no: Number) -> Number:
         def chosen(kind: kinds.Kind, _: object, atoms: list[Atom]) -> Number:

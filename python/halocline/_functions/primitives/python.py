@@ -3,9 +3,10 @@
 from __future__ import annotations
 
 import ast
+import collections
 import numbers as number_classes
 from collections.abc import Mapping
-from functools import reduce
+from functools import cache, partial, reduce
 from typing import Any
 
 import numpy as np
@@ -16,7 +17,7 @@ from ..code import FALSE, ONE, TRUE, ZERO
 from ..frames import Closure
 from ..kinds import PYTHON_INT, Kind
 from ..numbers import Number, boolean, integer
-from ..values import UNSET, Items, List, Maybe, Message, Range, Record, Value
+from ..values import UNSET, Items, List, Maybe, Message, Range, Record, Text, Value
 from ..versions import Primitive, named, primitive, version
 
 
@@ -47,7 +48,9 @@ def _enumerate(iterable: Value, start: Value = None) -> Value:
 
 
 def _unrolled(value: Value) -> Any:
-    return sequences.listed(values.definite(value))
+    if isinstance(value := values.definite(value), List) and not emit.rules().is_library:
+        value.is_taken = True
+    return sequences.listed(value)
 
 
 @primitive("builtins.zip")
@@ -80,7 +83,7 @@ def _tuple(value: Value = ()) -> Value:
 
 @primitive("builtins.dict")
 def _dict(**entries: Value) -> Value:
-    return {name: values.settled(it) for name, it in entries.items()}
+    return values.Dict(entries)
 
 
 @primitive("builtins.slice")
@@ -90,7 +93,7 @@ def _slice(first: Value, stop: Value = UNSET, step: Value = None, /) -> slice:
 
 def _example(value: Value) -> object:
     """An object of the class that a value has in Python."""
-    examples = {Array: np.empty(0), List: [], Range: range(0), Mapping: {}, Message: ""}
+    examples = {Array: np.empty(0), List: [], Range: range(0), Mapping: {}, Message | Text: ""}
     found = (it for cls, it in examples.items() if isinstance(value, cls))
     if isinstance(value, Record):
         return (tuple if issubclass(value.cls, tuple) else object).__new__(value.cls)
@@ -110,13 +113,21 @@ def _isinstance(value: Value, classes: Any) -> Value:
         )
     if isinstance(value, Number):
         return boolean(value.has(lambda kind: isinstance(_number_of(kind), classes)))
-    return values.lifted(isinstance(_example(value), classes))
+    if (
+        isinstance(value, Record)
+        and not hasattr(value.cls, "_fields")
+        and not emit.rules().is_library
+    ):
+        values.unusable(value, "an object of a known class")
+    return values.lifted(isinstance(_example(values.definite(value)), classes))
 
 
 @primitive("builtins.hasattr")
 def _hasattr(value: Value, name: str) -> Value:
     if isinstance(value := values.definite(value), Number):
         return boolean(value.has(lambda kind: hasattr(_number_of(kind), name)))
+    if isinstance(value, Record):
+        return values.lifted(name in value.fields or hasattr(value.cls, name))
     return values.lifted(hasattr(_example(value), name))
 
 
@@ -256,9 +267,7 @@ def refuse(what: Value) -> Any:
 
 @primitive()
 def stop(why: str) -> Any:
-    """Fails a line on which the original would have gone on, so no `except` catches it."""
-    emit.statement("raise", why)
-    raise emit.Ended
+    emit.stop(why)
 
 
 @primitive()
@@ -271,9 +280,60 @@ def present(value: Value) -> Value:
 def unrolled(count: Value, items: Value) -> Value:
     """`range(count)`, unrolled if it repeats items that only a list of known length can hold."""
     known = sequences.listed(items)
-    if known is None or members.are_numbers(known):
+    if known is None or sequences.are_numbers(known):
         return _range(count)
     return (None,) * values.fixed(count, "the length of a list of such things")
+
+
+@primitive()
+def is_listed(value: Value) -> Value:
+    """Whether its items are known one by one."""
+    return values.lifted(sequences.listed(value) is not None)
+
+
+@primitive("builtins.type")
+def _type(value: Value, /) -> Value:
+    if isinstance(value := values.definite(value), Number):
+        if len(value.flags) > 1:
+            emit.refuse("this number's type differs between paths", "Use isinstance")
+        return type(_number_of(value.kind))
+    return type(_example(value))
+
+
+@primitive("builtins.str", "builtins.repr")
+def _text(value: Value) -> Value:
+    return value if isinstance(value, str) else Message.of([value])
+
+
+@primitive("builtins.getattr")
+def _getattr(value: Value, name: Value, default: Value = UNSET, /) -> Value:
+    name = values.fixed(name, "an attribute's name")
+    is_there = default is UNSET or values.fixed(_hasattr(value, name), "having an attribute")
+    return members.attribute(value, name) if is_there else default
+
+
+@primitive("collections.namedtuple")
+def _namedtuple(typename: Value, field_names: Value) -> Value:
+    names = values.fixed(field_names, "the names of fields")
+    return _named_tuple_class(typename, names if isinstance(names, str) else tuple(names))
+
+
+#: The same names give the same class, so that paths which each make one can meet.
+_named_tuple_class = cache(collections.namedtuple)
+
+
+@primitive("numpy.iscomplexobj")
+def _is_complex(value: Value) -> Value:
+    return values.lifted(isinstance(value, Record) and "imag" in value.fields)
+
+
+def _register_operators() -> None:
+    for op, (_, name) in operators.BINARY.items():
+        work = operators.compare if issubclass(op, ast.cmpop) else operators.binary
+        version(f"operator.{name}")(Primitive(partial(work, op())))
+
+
+_register_operators()
 
 
 @primitive("functools.partial")

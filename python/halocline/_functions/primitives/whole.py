@@ -64,10 +64,11 @@ def _zeros(shape: Value, dtype: Value = None, order: Value = None) -> Value:
 
 @primitive("numpy.asarray", "numpy.asanyarray")
 def _asarray(a: Value, dtype: Value = None, order: Value = None) -> Value:
-    if isinstance(a, Record) and not hasattr(a.cls, "_fields"):
+    if isinstance(a, Record) and "imag" in a.fields and (dtype is None or _is_complex(dtype)):
         return a
     if dtype is not None and _kind(dtype).is_float:
-        a = members.nan_for_none(a)
+        known = sequences.listed(a) if isinstance(a, tuple | values.List) else None
+        a = members.nan_for_none(a) if known is None else tuple(map(members.nan_for_none, known))
     found = sequences.numeric(a)
     return decorated.converted(found, found.kind.numpy if dtype is None else _kind(dtype))
 
@@ -75,8 +76,8 @@ def _asarray(a: Value, dtype: Value = None, order: Value = None) -> Value:
 @primitive("numpy.array", "ndarray.astype", "numpy.astype")
 def _array(a: Value, dtype: Value = None, *, copy: Value = True, order: Value = None) -> Value:
     found = _asarray(a, dtype)
-    is_new = not isinstance(values.definite(a), View) or found is not a
-    if isinstance(found, View) and not is_new and (copy is True or values.fixed(copy, "copy")):
+    is_shared = isinstance(found, View) and found is (a.value if isinstance(a, values.Maybe) else a)
+    if is_shared and (copy is True or values.fixed(copy, "copy")):
         return arrays.copied(found)
     return found
 
@@ -321,3 +322,27 @@ def reduced(function: Value, given: Value, axis: Value, keepdims: Value = None) 
         return shapes.arranged(sequences.array(it), [*own, *others])
 
     return values.each_leaf(result, placed)
+
+
+@primitive()
+def arranged(array: Array, axes: Value) -> Array:
+    """With its axes in this order, and one of length 1 for each `None`."""
+    return shapes.arranged(array, values.known(axes))
+
+
+@primitive()
+def einsum_axes(subscripts: Value, *ndims: Value) -> Value:
+    """How to arrange each operand so that they broadcast, and how many last axes are summed."""
+    given, arrow, kept = values.fixed(subscripts, "the subscripts").replace(" ", "").partition("->")
+    pairs = list(zip(given.split(","), values.known(ndims), strict=False))
+    spare = "0123456789"[: max((n - len(it) + 3 for it, n in pairs if "..." in it), default=0)]
+    names = [it.replace("...", spare[len(spare) - (n - len(it) + 3) :]) for it, n in pairs]
+    if any(
+        len(set(it)) != len(it) or len(it) != n for it, (_, n) in zip(names, pairs, strict=True)
+    ):
+        emit.refuse("each axis needs one subscript of its own", "Use np.diag for a diagonal")
+    once = "".join(sorted(it for it in given if it.isalpha() and given.count(it) == 1))
+    kept = kept.replace("...", spare) if arrow else spare + once
+    order = list(dict.fromkeys(kept + "".join(names)))
+    axes = tuple(tuple(own.index(it) if it in own else None for it in order) for own in names)
+    return values.lifted((axes, len(order) - len(kept)))
