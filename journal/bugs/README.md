@@ -1,4 +1,16 @@
-# The bugs of 0.4.0
+# Bugs
+
+## The bugs of 0.5.0
+
+| Number | File | Main cost, or what is left |
+|---|---|---|
+| 100 | [emptied-machine-voted-twice](emptied-machine-voted-twice.md) | One more vote if a voter was lost before another started |
+| 101 | [draft-counted-lost-copies](draft-counted-lost-copies.md) |  |
+| 102 | [cloned-voter-split-the-catalog](cloned-voter-split-the-catalog.md) | A clone that keeps both its address and its machine's id |
+| 103 | [backup-was-open-to-local-users](backup-was-open-to-local-users.md) | Earlier backups keep their modes |
+| 104 to 109 | [lesser-faults-of-disks-and-waits](lesser-faults-of-disks-and-waits.md) | A full ZFS |
+
+## The bugs of 0.4.0
 
 Each file gives a bug's finder, cause, fix, tests, wrong guesses and cost. The open bugs are described in the [README](../../README.md#known-issues), and most of their tests are in `open_bugs/`.
 The rows' parts are deletion and rollback (1), votes and commits (2), placement and repair (3), backups (4), datasets (5), labels (6), files (7), and memory and fairness (8).

@@ -12,10 +12,15 @@ use halocline_core::ErrorKind;
 use tokio::time::{sleep, timeout};
 
 use super::{Cluster, Node, process::Process};
-use crate::client::{Client, Probe, is_node_of, probe};
+use crate::{
+    client::{Client, Probe, is_node_of, probe},
+    model::Status,
+};
 
 /// How long the cluster may go without one more node becoming ready.
 const START_TIMEOUT: Duration = Duration::from_secs(120);
+/// With less than this free, the catalog may be unable to keep its reserve.
+const FULL_BYTES: u64 = 4 << 20;
 const PROBE: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(20);
 
@@ -57,7 +62,7 @@ pub(super) async fn check_no_twins(dir: &Path, nodes: &[Node], token: &str) -> R
 }
 
 /// Waits until the started nodes reach the goal. Fails as soon as one of them exits, unless it has
-/// found that it was removed, and `allows_removed`.
+/// found that it was removed, and `allows_removed`. A cluster that lacks only room will do.
 pub(super) async fn wait(
     dir: &Path,
     cluster: &Cluster,
@@ -65,7 +70,45 @@ pub(super) async fn wait(
     goal: Goal,
     allows_removed: bool,
 ) -> Result<()> {
+    let client = Client::of(cluster)?;
     let is_wanted = |index: usize| !(allows_removed && Process::new(dir, index).is_removed());
+    let is_full = async {
+        loop {
+            sleep(PROBE).await;
+            let urls =
+                started.iter().filter(|&&it| is_wanted(it)).map(|&it| &cluster.nodes[it].url);
+            if client.status().await.is_ok_and(|status| lacks_only_room(&status, urls)) {
+                break;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        reached = reach(dir, cluster, &client, started, goal, is_wanted) => return reached,
+        () = is_full => {}
+    }
+    eprintln!(
+        "The disk is full, so the cluster takes no jobs. Free some with `halocline rm --purge`."
+    );
+    Ok(())
+}
+
+/// Whether these nodes are live members of a cluster that takes no jobs, and has a full disk.
+fn lacks_only_room<'a>(status: &Status, mut urls: impl Iterator<Item = &'a String>) -> bool {
+    let alive = || status.nodes.iter().filter(|it| it.alive);
+    !status.ready
+        && alive().any(|it| it.total_bytes > 0 && it.free_bytes < FULL_BYTES)
+        && urls.all(|url| alive().any(|it| it.url == *url))
+}
+
+async fn reach(
+    dir: &Path,
+    cluster: &Cluster,
+    client: &Client,
+    started: &[usize],
+    goal: Goal,
+    is_wanted: impl Fn(usize) -> bool + Copy,
+) -> Result<()> {
     let (mut ids, mut reached, mut since) = (Vec::new(), 0, Instant::now());
     while let Some(&index) = started.get(reached) {
         match probe(&cluster.nodes[index].url, PROBE).await {
@@ -79,8 +122,7 @@ pub(super) async fn wait(
         }
         (reached, since) = (reached + 1, Instant::now());
     }
-    let client = Client::of(cluster)?;
-    while goal == Goal::TakesJobs && !has_members(&client, &ids).await {
+    while goal == Goal::TakesJobs && !has_members(client, &ids).await {
         pause(dir, started, is_wanted, started.first().copied().unwrap_or(0), since).await?;
         ids.retain(|&(index, _)| is_wanted(index));
     }

@@ -132,3 +132,20 @@ async fn a_disk_with_no_inodes_left_counts_as_full_and_is_named() {
     assert_eq!(lab.client.usage().await.unwrap().room_bytes, 0);
     drop(disk);
 }
+
+#[tokio::test]
+async fn a_local_cluster_starts_again_on_a_full_disk() {
+    for flags in ["--nodes 5", "--nodes 1 --copies 1"] {
+        let folder = Folder::new().await;
+        let disk = SmallDisk::mount(folder.path().into());
+        let mut lab = folder.start(flags).await;
+        lab.put("sea", Cases::new(0).sea(DType::Float64, [8, 8, 8], [8, 8, 8])).await;
+        lab.kill(&Vec::from_iter(0..lab.size())).await;
+        fs::write(disk.0.join("ballast"), vec![1; 48 << 20]).unwrap_err();
+        lab.up("").await;
+        lab.client.remove("sea", true).await.unwrap();
+        let path = disk.0.clone();
+        drop((lab, disk));
+        fs::remove_dir(path).unwrap();
+    }
+}
