@@ -25,6 +25,8 @@ A witness that voted before another had started is asked again if nobody else is
 
 **Tests.** `a_wrong_replica_that_is_emptied_after_its_vote_does_not_vote_again` in the simulator, and `votes_add_up_only_if_their_voters_ran_at_one_moment`.
 
+**Wrong guess.** The first test slowed the further nodes' disks, and passed without the fix: the emptied machine did not vote before them. They are now full until it has.
+
 **Cost.** Two integers in each report and opinion. A shard needs one more vote if one of its voters was lost before another started.
 
 **What is left.** Several nodes on one host share its processor, and count as several faults. A disk that is moved to a sound machine still offers the work that the faulty one left on it.

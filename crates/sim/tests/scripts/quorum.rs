@@ -54,31 +54,40 @@ fn two_replicas_that_err_alike_are_outvoted_by_further_nodes() {
     });
 }
 
-/// The further nodes are slow, so that the emptied one is back before the second of them is asked.
+/// The further nodes' disks are full until the emptied machine has computed the shard again.
 #[test]
 fn a_wrong_replica_that_is_emptied_after_its_vote_does_not_vote_again() {
-    for seed in 0..6 {
-        let cluster = five_nodes(seed, 1 << 20);
-        play(&cluster, async |client, source| {
-            let replicas @ [first, second, sound] = replicas(&cluster, &source);
-            let further = Vec::from_iter((0..5).filter(|node| !replicas.contains(node)));
-            let slow =
-                |time| further.iter().for_each(|&it| cluster.machines[it].set_disk_time(time));
-            [first, second].iter().for_each(|&node| spoil(&cluster.machines[node], "cells"));
-            slow(SECOND / 4);
-            let job = client.derive(&source, &cumsum(), "b").await.unwrap();
-            let output = halocline_core::StageId { job: job.id, index: 0 };
-            cluster.until(|| !bricks(&cluster.machines[first], output).is_empty()).await;
+    let cluster = five_nodes(0, 1 << 20);
+    play(&cluster, async |client, source| {
+        let replicas @ [first, second, _] = replicas(&cluster, &source);
+        let further = (0..5).filter(|node| !replicas.contains(node));
+        let further = Vec::from_iter(further.map(|node| cluster.machines[node].drive()));
+        [first, second].iter().for_each(|&node| spoil(&cluster.machines[node], "cells"));
+        let hold = |capacity| DiskFaults { capacity, ..DiskFaults::default() };
+        for drive in &further {
+            drive.set_faults(hold(Some(drive.files().iter().map(|(_, size)| size).sum())));
+        }
+        let job = client.derive(&source, &cumsum(), "b").await.unwrap();
+        // The job must not lose its coordinator, and with it the first vote.
+        let is_coordinator =
+            |node: usize| job.coordinator.iter().any(|it| cluster.node_at(&it.addr) == node);
+        let emptied = if is_coordinator(first) { second } else { first };
+        let output = halocline_core::StageId { job: job.id, index: 0 };
+        let vote = async || {
+            let made = cluster.until(|| !bricks(&cluster.machines[emptied], output).is_empty());
+            cluster.within(20 * SECOND, made).await.expect("the machine is asked");
             cluster.sleep(SECOND / 2).await;
-            cluster.machines[first].crash();
-            cluster.machines[first].drive().erase();
-            cluster.boot(first);
-            committed(client, job).await;
-            slow(SECOND / 1000);
-            let suspects = suspects(client).await;
-            assert!(further.iter().chain([&sound]).all(|it| !suspects.contains_key(it)));
-        });
-    }
+        };
+        vote().await;
+        cluster.machines[emptied].crash();
+        cluster.machines[emptied].drive().erase();
+        cluster.boot(emptied);
+        vote().await;
+        further.iter().for_each(|drive| drive.set_faults(hold(None)));
+        committed(client, job).await;
+        let suspects = suspects(client).await;
+        assert!(suspects.keys().all(|it| [first, second].contains(it)), "{suspects:?}");
+    });
 }
 
 #[test]
