@@ -5,8 +5,9 @@ import os
 import re
 import shutil
 import signal
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any
 from urllib.parse import quote
 
 import numpy as np
@@ -512,3 +513,93 @@ def test_an_ended_job_says_nothing_untrue(
     page.locator("tbody tr").last.get_by_role("link").first.click()
     expect(card(page, "Record")).to_contain_text("Submitted")
     expect(card(page, "Record")).not_to_contain_text(re.compile(r"Written0 B"))
+
+
+def answer(page: Page, pattern: str, change: Callable[[Any], Any]) -> None:
+    """Changes the cluster's answers to the page."""
+    page.route(pattern, lambda route: route.fulfill(json=change(route.fetch().json())))
+
+
+def test_a_job_with_parity_shows_how_far_it_has_come(
+    page: Page, cluster: Cluster, client: halocline.Client
+) -> None:
+    def partial(bricks: Any) -> Any:
+        progress = bricks["progress"] | {"bricks_done": 3, "bricks_total": 4}
+        return bricks | {"phases": "p" * len(bricks["phases"]), "progress": progress}
+
+    with long_job(client) as job:
+        answer(page, f"**/v1/jobs/{job.id}/bricks", partial)
+        visit(page, cluster, f"job?id={job.id}")
+        expect(card(page, "Bricks")).to_contain_text("75%")
+        page.unroute_all(behavior="ignoreErrors")
+
+
+def test_queued_jobs_show_their_place_and_hide_no_running_job(page: Page, tmp_path: Path) -> None:
+    with (
+        started(tmp_path / "cluster", "--threads", 1) as cluster,
+        halocline.connect(cluster.dir) as client,
+    ):
+        plan: halocline.Plan = client.put(fresh(), np.ones((64, 256, 256), "f4"), dims=list("tyx"))
+        for _ in range(6):
+            plan = plan.smooth(["y", "x"], passes=1024)
+        jobs: list[halocline.Job] = []
+        while len(jobs) < 3 or not jobs[-3].progress["place"]:
+            jobs.append((plan + len(jobs)).submit(fresh()))
+        visit(page, cluster, f"job?id={jobs[-1].id}")
+        expect(card(page, "Bricks")).to_contain_text(re.compile(r"number \d+ in the queue"))
+        page.get_by_role("link", name="Overview").click()
+        expect(card(page, "Running").locator(".meter")).to_have_count(3)
+
+
+def test_a_failed_disk_is_named(page: Page, cluster: Cluster) -> None:
+    def with_a_failed_disk(status: Any) -> Any:
+        status["nodes"][2]["failed_disks"] = [{"dir": "/mnt/b", "fault": "it cannot be written"}]
+        return status
+
+    answer(page, "**/v1/status", with_a_failed_disk)
+    visit(page, cluster)
+    page.get_by_role("link", name="1 failed disk").click()
+    expect(card(page, "Nodes")).to_contain_text("without its disk /mnt/b: it cannot be written")
+    expect(page.locator("tbody tr").first).to_contain_text("disk-failed")
+    page.unroute_all(behavior="ignoreErrors")
+
+
+def test_a_link_to_an_array_keeps_its_version(
+    page: Page, cluster: Cluster, client: halocline.Client
+) -> None:
+    name = client.put(fresh(), sea(2)).name
+    visit(page, cluster, f"array?name={name}")
+    expect(card(page, "Map")).to_contain_text("degC")
+    client.put(name, sea(3), overwrite=True)
+    page.reload()
+    expect(page.get_by_role("heading", level=1)).to_contain_text(f"{name}@1")
+    page.get_by_role("link", name="Arrays").click()
+    page.get_by_label("Name or user").fill(name)
+    expect(page.get_by_role("link", name=name)).to_have_attribute("href", re.compile("version=2"))
+
+
+@pytest.mark.parametrize(("step", "top"), [(1e10, "4.3e10"), (-1e-2, "2.3e10")])
+def test_a_historys_levels_are_shown_whole(
+    page: Page, cluster: Cluster, client: halocline.Client, step: float, top: str
+) -> None:
+    series = xr.DataArray(2.3e10 + step * np.arange(3), dims="time").expand_dims(y=2, x=2)
+    visit(page, cluster, f"array?name={client.put(fresh(), series.transpose('time', ...)).name}")
+    page.locator(".map").click()
+    levels = card(page, "History").locator(".down span")
+    expect(levels.last).to_have_text(top)
+    assert levels.evaluate_all("all => all.every(it => it.scrollWidth <= it.clientWidth)")
+
+
+def test_jobs_are_found_as_one_types_and_a_draft_has_no_link(
+    page: Page, cluster: Cluster, client: halocline.Client
+) -> None:
+    source, name = client.put(fresh(), sea(2)), fresh()
+    steps = [{"op": "cumsum", "dim": "time"}]
+    request = {"request_id": name, "source": source.name, "output": f"{name}.a", "steps": steps}
+    api = Http(cluster.file["url"], cluster.file["token"])
+    assert api.ok("POST", "/v1/jobs?wait=60", request | {"batch": name})["draft"]
+    visit(page, cluster, "jobs")
+    page.get_by_label("Output").press_sequentially(name)
+    expect(page.locator("tbody tr")).to_contain_text([f"{name}.a"])
+    expect(page.locator("tbody tr")).to_have_count(1)
+    expect(page.locator("tbody tr").get_by_role("link")).to_have_count(1)

@@ -1,7 +1,7 @@
 // One version of an array, or of a dataset.
 
 import { arrayPath, get, keep, keepDigits, request } from "./api.js";
-import { div, el, fill, link, span } from "./dom.js";
+import { div, el, fill, link, remember, span } from "./dom.js";
 import { byDim, isRecord, size, summary, time } from "./format.js";
 import { card, facts, note, table } from "./parts.js";
 import { viewer } from "./viewer.js";
@@ -18,6 +18,9 @@ export function arrayPage({ params, signal }) {
     const text = await response.text();
     /** @type {ArrayInfo} */
     const array = JSON.parse(text);
+    // A link that is copied from here must show these cells, whatever is written later. A dataset's
+    // number means what its write published, so its variables' own links have theirs.
+    if (!isRecord(array) && !signal.aborted) remember({ version: array.version });
     const longName = array.attrs?.long_name;
     fill(
       title,

@@ -21,7 +21,11 @@ function row(array) {
     ? ["dataset", span("faint", counted(shape[0], "variable")), "", ""]
     : [dtype, span("faint", clipped(byDim(dims, shape))), size(bytes), size(stored_bytes)];
   return [
-    link("array", { name: array.name }, clipped(array.name)),
+    link(
+      "array",
+      { name: array.name, version: isRecord(array) ? null : array.version },
+      clipped(array.name),
+    ),
     array.version,
     ...cells,
     clipped(array.user),

@@ -20,6 +20,13 @@ const PHASES = {
 /** The longest side of a brick, in pixels. */
 const LARGEST = 26;
 
+/** From 1, or 0 if it is not waiting. @param {number} id @param {AbortSignal} signal */
+export async function placeInQueue(id, signal) {
+  /** @type {Job} */
+  const job = await get(`jobs/${id}`, {}, signal);
+  return job.state === "running" ? job.progress.place : 0;
+}
+
 /**
  * Follows a job until it ends.
  * @param {Pick<Job, "id" | "request">} job
@@ -34,23 +41,36 @@ export function brickMap({ id, request }, signal, height) {
   const resizing = new ResizeObserver(() => requestAnimationFrame(redraw));
   resizing.observe(head);
   signal.addEventListener("abort", () => resizing.disconnect());
+  const say = (/** @type {string} */ text) => {
+    refresh(head, span("faint", text));
+    refresh(foot);
+    redraw = () => (canvas.height = 0);
+    redraw();
+  };
+  let mayBeQueued = true;
   const notice = keep(signal, async () => {
+    // A job has no bricks to show until it leaves the queue.
+    const place = mayBeQueued ? await placeInQueue(id, signal) : 0;
+    if (place > 0) {
+      say(`It is number ${number(place)} in the queue.`);
+      return 1500;
+    }
     /** @type {Bricks} */
     const bricks = await get(`jobs/${id}/bricks`, {}, signal);
-    const { stage, stages, bricks_total } = bricks.progress;
+    const { stage, stages, bricks_done, bricks_total } = bricks.progress;
+    mayBeQueued = !bricks.is_stage_known;
     const count = (/** @type {string} */ letter) => bricks.phases.split(letter).length - 1;
     const isRunning = bricks.state === "running";
-    const done = (count("d") + count("r")) / bricks.phases.length;
+    // With parity, a brick stays partial until its whole stripe is done.
+    const charted = (count("d") + count("r")) / bricks.phases.length;
+    const done = isRunning ? bricks_done / bricks_total : charted;
     const sample = bricks.phases.length < bricks_total ? `${number(bricks.phases.length)} of ` : "";
     const grid = bricks.dims.map((dim, axis) => `${bricks.shape[axis]} ${dim}`).join(" × ");
     if (isRunning && !bricks.is_stage_known) {
       const why = ["upload", "edit"].includes(request.kind)
         ? "It is waiting for its cells."
         : "No coordinator says how far it has come.";
-      refresh(head, span("faint", why));
-      refresh(foot);
-      redraw = () => (canvas.height = 0);
-      redraw();
+      say(why);
       return 700;
     }
     const isStaged = stages > 1 && bricks.is_stage_known;

@@ -21,6 +21,12 @@ function jumps({ labels }) {
   return new Set(steps.flatMap((step, i) => (step > 4 * usual ? [i] : [])));
 }
 
+/** A number in full, or with an exponent if it is long and that is no longer. @param {number} level */
+function briefest(level) {
+  const [plain, raised] = [String(level), level.toExponential()].map((it) => it.replace("+", ""));
+  return plain.length > 7 && raised.length <= plain.length ? raised : plain;
+}
+
 /** @param {Sample} sample @param {(index: number) => void} pick */
 export function history(sample, pick) {
   const [exact, { x }] = [cells(sample), sample];
@@ -70,7 +76,11 @@ export function history(sample, pick) {
   const levels = high > low ? [low, low / 2 + high / 2, high] : [low];
   const ticks = levels.map((cell) => ({
     at: depth(cell),
-    label: String(Number(cell.toPrecision(digits))),
+    label: briefest(Number(cell.toPrecision(digits))),
   }));
-  return [frame(area, x, sample.units, ticks), readout];
+  const figure = frame(area, x, sample.units, ticks);
+  // A number that is cut short is another number, so the margin makes room.
+  const letters = Math.max(...ticks.map(({ label }) => label.length));
+  figure.style.setProperty("--margin", `max(64px, ${letters + 2}ch)`);
+  return [figure, readout];
 }

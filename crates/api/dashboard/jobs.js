@@ -6,6 +6,8 @@ import { duration, summary, time } from "./format.js";
 import { badge, card, clipped, finder, menu, note, table } from "./parts.js";
 
 const PAGE = 50;
+/** A search may read every job, so it waits this many milliseconds for the next letter. */
+const TYPING = 250;
 /** The most jobs that the cluster lists at a time. */
 const LONGEST_LIST = 1000;
 
@@ -15,9 +17,11 @@ export function took(job) {
 }
 
 /** @param {Job} job */
-export function output({ output: name, result }) {
+export function output({ output: name, result, draft }) {
   if (name.startsWith(".")) return span("faint", "unnamed");
-  return result ? link("array", { name, version: result.version }, clipped(name)) : clipped(name);
+  return result && !draft
+    ? link("array", { name, version: result.version }, clipped(name))
+    : clipped(name);
 }
 
 /** @param {Job[]} jobs */
@@ -89,9 +93,16 @@ export function jobsPage({ params, signal }) {
   );
   const user = finder("User", params.get("user"), null);
   const name = finder("Output", params.get("output"), null);
-  user.onchange = name.onchange = () => {
+  let typing = 0;
+  const search = () => {
+    clearTimeout(typing);
     const typed = { user: user.value.trim(), output: name.value.trim() };
     go({ ...typed, parts: typed.user || typed.output ? 1 : null });
+  };
+  user.onchange = name.onchange = search;
+  user.oninput = name.oninput = () => {
+    clearTimeout(typing);
+    typing = setTimeout(search, TYPING);
   };
   load();
   return card("Jobs", [state, user, name], notice, list);

@@ -10,6 +10,7 @@ const MOST_ROWS = 100;
 const CONDITIONS = [
   "silent",
   "suspect",
+  "disk-failed",
   "full",
   "leaving",
   "draining",
@@ -44,6 +45,7 @@ function used(node) {
 function condition(node) {
   if (!node.alive) return "silent";
   if (node.suspicion) return "suspect";
+  if (node.failed_disks?.length) return "disk-failed";
   if (node.phase !== "serving") return node.phase;
   return fullness(used(node)) === "bad" ? "full" : "serving";
 }
@@ -94,9 +96,16 @@ function deadNote({ url, trouble, has_last_copy }) {
   return note(`${host(url)} is dead${why}.${warning}`);
 }
 
+/** @param {Member} node */
+function diskNotes({ url, failed_disks = [] }) {
+  return failed_disks.map(({ dir, fault }) =>
+    note(`${host(url)} goes on without its disk ${dir}: ${fault}.`),
+  );
+}
+
 /** @param {Visit} visit */
 export function nodesPage({ params, signal }) {
-  const [grid, list, dead] = [div(""), div(""), div("")];
+  const [grid, list, troubles] = [div(""), div(""), div("")];
   /** @type {Member[]} */
   let nodes = [];
   const draw = () => {
@@ -120,8 +129,9 @@ export function nodesPage({ params, signal }) {
   const notice = watchStatus(signal, (status) => {
     nodes = status?.nodes ?? [];
     refresh(grid, nodeGrid(status?.nodes));
-    refresh(dead, (status?.dead_nodes ?? []).slice(0, MOST_ROWS).map(deadNote));
+    const notes = [...(status?.dead_nodes ?? []).map(deadNote), ...nodes.flatMap(diskNotes)];
+    refresh(troubles, notes.slice(0, MOST_ROWS));
     draw();
   });
-  return [notice, card("Nodes", find, grid, dead, list)];
+  return [notice, card("Nodes", find, grid, troubles, list)];
 }

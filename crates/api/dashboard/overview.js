@@ -1,7 +1,7 @@
 // The first page: how safe the data is, and what the cluster is doing.
 
 import { get, keep } from "./api.js";
-import { brickMap } from "./bricks.js";
+import { brickMap, placeInQueue } from "./bricks.js";
 import { div, el, link, refresh, span } from "./dom.js";
 import { counted, number, size, summary } from "./format.js";
 import { jobTable } from "./jobs.js";
@@ -11,6 +11,10 @@ import { spaceCard } from "./space.js";
 
 /** Each map costs its job a little, so only the newest few are followed. */
 const MOST_MAPS = 3;
+/** The most jobs that the cluster lists at a time. */
+const LONGEST_LIST = 1000;
+/** If jobs are queued, so many of the oldest are asked whether they have started. */
+const MOST_ASKED = 12;
 
 /** @param {Visit} visit */
 export function overviewPage({ signal }) {
@@ -22,8 +26,7 @@ export function overviewPage({ signal }) {
   };
   const follow = follower(running, signal);
   const listing = keep(signal, async () => {
-    const lists = [{ state: "running", limit: MOST_MAPS }, { limit: 8 }];
-    const [live, latest] = await Promise.all(lists.map((query) => get("jobs", query, signal)));
+    const [live, latest] = await Promise.all([toFollow(signal), get("jobs", { limit: 8 }, signal)]);
     follow(live);
     refresh(recent, jobTable(latest));
     return 2000;
@@ -41,6 +44,22 @@ export function overviewPage({ signal }) {
       div("stack", card("Nodes", link("nodes", {}, "All nodes"), grid), spaceCard(signal)),
     ),
   ];
+}
+
+/** The newest running jobs. Any that are queued give way to older ones that have started. @param {AbortSignal} signal */
+async function toFollow(signal) {
+  /** @returns {Promise<Job[]>} */
+  const list = (/** @type {number} */ limit) => get("jobs", { state: "running", limit }, signal);
+  const started = async (/** @type {Job[]} */ jobs) => {
+    const places = await Promise.all(jobs.map(({ id }) => placeInQueue(id, signal)));
+    return jobs.filter((_, nth) => places[nth] === 0);
+  };
+  const newest = await list(MOST_MAPS);
+  const working = newest.length < MOST_MAPS ? newest : await started(newest);
+  if (working.length === newest.length) return newest;
+  const older = (await list(LONGEST_LIST)).filter(({ id }) => id < newest[MOST_MAPS - 1].id);
+  const ranked = [...working, ...(await started(older.slice(-MOST_ASKED))), ...newest];
+  return [...new Set(ranked)].slice(0, MOST_MAPS);
 }
 
 /**
@@ -97,6 +116,10 @@ function health({ healthy, ready, nodes, dead_nodes, groups_unavailable, jobs_ru
   if (dead_nodes.length > 0) {
     const lost = link("nodes", {}, `${counted(dead_nodes.length, "node")} dead`);
     return tile("Cluster", "warn", lost, detail);
+  }
+  const failed = nodes.flatMap((node) => node.failed_disks ?? []).length;
+  if (failed > 0) {
+    return tile("Cluster", "warn", link("nodes", {}, counted(failed, "failed disk")), detail);
   }
   return tile("Cluster", "good", "Healthy", detail);
 }

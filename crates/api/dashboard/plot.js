@@ -18,6 +18,9 @@ const TYPES = {
   float64: Float64Array,
 };
 
+/** Any float64 fits in so many. */
+const MOST_LETTERS = 24;
+
 /** @param {string} base64 */
 export function bytes(base64) {
   const text = atob(base64);
@@ -62,7 +65,9 @@ export function caption({ dim, units, indices, length }) {
 
 /** @param {"left" | "top"} edge @param {Tick[]} ticks */
 export function ruler(edge, ticks) {
-  const marks = ticks.map(({ at, label }) => placed(span("", label.slice(0, 20)), { [edge]: at }));
+  const marks = ticks.map(({ at, label }) =>
+    placed(span("", label.slice(0, MOST_LETTERS)), { [edge]: at }),
+  );
   return div(edge === "left" ? "across" : "down", marks);
 }
 

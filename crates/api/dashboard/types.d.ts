@@ -40,6 +40,7 @@ interface Member {
   stored_bytes: number;
   free_bytes: number;
   total_bytes: number;
+  failed_disks?: { dir: string; fault: string }[];
 }
 
 interface Usage {
@@ -93,16 +94,25 @@ interface Job {
   submitted_ms: number;
   ended_ms: number | null;
   coordinator: string | null;
+  progress: Progress;
   stats: Record<string, number>;
   result: ArrayInfo | null;
   error: { kind: string; message: string } | null;
   unfinished: Ranges[];
 }
 
+interface Progress {
+  stage: number;
+  stages: number;
+  bricks_done: number;
+  bricks_total: number;
+  place: number;
+}
+
 interface Bricks {
   state: JobState;
   is_stage_known: boolean;
-  progress: { stage: number; stages: number; bricks_done: number; bricks_total: number };
+  progress: Progress;
   dims: string[];
   shape: number[];
   phases: string;
