@@ -8,11 +8,12 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import numpy as np
 import pytest
 import xarray as xr
 
 import halocline
-from conftest import Cluster
+from conftest import Cluster, started
 from halocline._session import Json, route
 from importing import Importer, importer
 from support import fresh
@@ -113,3 +114,23 @@ def test_up_refuses_a_backup_that_was_unpacked_over_its_cluster(
         os.utime(copy := shutil.copy(stamp, tmp_path / "origin"), (1e9, 1e9))
         os.replace(copy, stamp)
     assert "unpacked over" in own_cluster.run("up", check=False).stderr
+
+
+def test_bytes_read_counts_what_other_nodes_read_for_a_job(tmp_path: Path) -> None:
+    flags = "--brick-bytes", 64 << 10, "--no-compress"
+    with (
+        started(tmp_path / "cluster", *flags, nodes=12) as cluster,
+        halocline.connect(cluster.dir) as client,
+    ):
+        cells = np.random.default_rng(0).random((256, 64, 64), "f4")
+        maps = client.put("maps", cells, dims=["time", "y", "x"], chunks=(1, 64, 64))
+        for plan in maps.chunk(time=-1, y=8, x=8), maps.median("time"):
+            (job := plan.submit("result")).result()
+            # Whatever a node was sent of the source, some disk has read.
+            assert job.stats["bytes_read"] >= 0.9 * job.stats["bytes_sent"]
+            assert job.stats["bytes_read"] >= 3 * cells.nbytes
+
+
+def test_generate_offers_no_type_that_it_refuses(cluster: Cluster) -> None:
+    assert "float64" not in cluster.run("generate", "--help").stdout
+    cluster.run("generate", fresh(), "--shape=time=2", "--dtype=float32")

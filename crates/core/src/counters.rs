@@ -130,6 +130,9 @@ counters! {
     BrickBytesWritten = "brick_bytes_written", Sum, IfCounted;
     /// The same for those that were linked from earlier work.
     BrickBytesLinked = "brick_bytes_linked", Sum, IfCounted;
+    /// Stored bytes that another node read, because this one asked for its tiles. That node does not
+    /// know the job. A job's stats add them to the bytes read.
+    BytesReadByPeers = "bytes_read_by_peers", Sum, Never;
 }
 
 /// An amount for each [`Counter`]. One that was never counted is zero.
@@ -165,8 +168,9 @@ impl Counters {
             Listed::IfCounted => self.0.contains_key(counter),
             Listed::Never => false,
         };
-        let listed = Counter::ALL.iter().filter(is_listed);
-        listed.map(|&counter| (counter.name().to_owned(), self.get(counter))).collect()
+        let (listed, mut all) = (Counter::ALL.iter().filter(is_listed), self.clone());
+        all.add(Counter::BytesRead, self.get(Counter::BytesReadByPeers));
+        listed.map(|&counter| (counter.name().to_owned(), all.get(counter))).collect()
     }
 
     /// The counts in a job's stats. It ignores names that this release does not know.

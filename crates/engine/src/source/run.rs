@@ -1,6 +1,6 @@
 //! A *run*: the tiles of one brick that one request or one turn on a core takes.
 
-use halocline_core::{DType, Result, TILE_CELLS, Tiling, ensure, error};
+use halocline_core::{Counter, DType, Result, TILE_CELLS, Tiling, ensure, error};
 use halocline_store::Buffer;
 
 use super::{Source, serve::read_tiles};
@@ -140,6 +140,8 @@ impl Source {
             Corrupt,
             "a replica sent other tiles than were asked for"
         );
+        let bytes = sent.iter().map(|tile| tile.cells.encoded.len() as u64).sum();
+        self.account.add(Counter::BytesReadByPeers, bytes);
         Ok(sent)
     }
 
