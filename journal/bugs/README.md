@@ -108,6 +108,7 @@ The rows' parts are deletion and rollback (1), votes and commits (2), placement 
 | The fourth tester of upkeep | Four of five are fixed | [refused-twin-split-the-catalog](refused-twin-split-the-catalog.md), [undo-after-a-backup-mixed-two-writes](undo-after-a-backup-mixed-two-writes.md), [backup-forgot-who-asked-for-a-ttl](backup-forgot-who-asked-for-a-ttl.md) | A dataset from 0.4.0 whose only dates are a variable must be imported again, as the changelog says. No code was tried |
 | The five testers of those fixes | Most are fixed | [hold-came-back-after-a-power-cut](hold-came-back-after-a-power-cut.md), and the files of the fixes that they tested | Converted hours need their units after a reduction, which stays since the fix ended wrong dates. An undo after a numbered restore can mix two writes |
 | Their leads on jobs in place and repeated files | Open, with a script each | | A regridded dataset's mapping, exchanged coordinates, reversed and shifted arrays, and a file that made its array or is named by a link. They were reproduced last, and no code was tried |
+| The analysts' bugs of 0.5.0, which include most of the two rows above | Fixed in 0.6.0 | [120-xarrays-functions-took-axes-by-position](120-xarrays-functions-took-axes-by-position.md), [121-files-were-appended-twice](121-files-were-appended-twice.md), [122-guards-did-not-follow-a-job-in-place](122-guards-did-not-follow-a-job-in-place.md), [123-regridded-cells-kept-their-old-mapping](123-regridded-cells-kept-their-old-mapping.md), [124-late-float32-dates-were-compared-by-their-mean](124-late-float32-dates-were-compared-by-their-mean.md), [125-undo-after-a-numbered-restore-mixed-two-writes](125-undo-after-a-numbered-restore-mixed-two-writes.md), [126-converted-hours-still-said-hours](126-converted-hours-still-said-hours.md), [127-recipes-took-gaps-for-zeros](127-recipes-took-gaps-for-zeros.md), [128-advice-gave-a-wrong-seam](128-advice-gave-a-wrong-seam.md), [129-dashboard-hid-progress-queues-and-disks](129-dashboard-hid-progress-queues-and-disks.md), [130-bytes-read-left-out-other-nodes](130-bytes-read-left-out-other-nodes.md) | A file that a `shift` dropped is still refused, and so are hours that xarray has converted |
 
 ## The last checks
 
