@@ -14,7 +14,7 @@ So `if axis is None`, `isinstance`, `**kwargs` and callbacks cost nothing, and t
 | `total / count` with no values | Python raises for its own numbers, and NumPy gives NaN | The same flags tell which |
 | A name that stands for different arrays on different paths | Handles to arrays would need the nodes to count references. A choice at each load does not cope with an array that is made again in each turn | The meeting has its own buffer, and each path copies into it. Buffers that Python might share are *twins*. Writing to one makes the others stale, and reading a stale one is refused |
 | Fusing arithmetic | Keeping formulas under names needs an analysis of later writes | A formula lasts for one statement, or as an argument of the library. `((y - y.mean()) ** 2).sum()` is two loops and no scratch |
-| Functions that are not vectorized | A list of allowed patterns | The other dimensions are real axes, whose length is a token. Broadcasting and transposing then work unchanged, and anything that needs the length is refused |
+| Functions that are not vectorized | A list of allowed patterns | The other dimensions are real axes, whose length is a token. Broadcasting and transposing then work unchanged, and anything that needs the length is refused. A loop over one has a single turn, which may keep no name, leave no loop, and change only its own line |
 | A list that grows, an input that is written to, a loop that must be unrolled | An analysis beforehand | Translate hopefully, and on finding out, note a hint and start again. Any refusal inside a short loop first unrolls it |
 | Lengths | Constants allow more, such as a spectrum's length. But a saved plan must follow an append | Unknown lengths first, and constants only if that is refused |
 | `np.log(2)` | Working it out on the client is free | It is left to the nodes. Otherwise `np.log(x) == np.log(2)` could be false for 2, and the reuse key would depend on the client's processor |
@@ -42,6 +42,7 @@ Translating takes 5 to 100 ms, and up to 0.5 s with a Fourier transform. Times b
 
 ## What is open
 
+- `map_window` has no Python call yet. It needs a `Call` with one input whose core dimensions are the window's, with constant `sizes` and `is_open`, and then `apply.outputs_of` with `edges`. Several arrays can be joined along a new dimension first.
+- Whole jobs have not been timed against Dask, nor `recur`, which transposes its result back to the input's order.
 - A result is built in scratch and then copied to the output. Building it in place would save a pass and a line of memory.
-- A function that loops over the other dimensions itself, as in `for i in range(x.shape[0])`, is refused without `vectorize`. It could be accepted if no turn depends on another.
-- Dates as arguments, `curve_fit`, splines, eigenvalues, and arithmetic on masked arrays.
+- `cftime` dates, `curve_fit`, splines, eigenvalues, and arithmetic on masked arrays.

@@ -54,6 +54,13 @@ def trend(y):
     return np.array([fit.slope, fit.pvalue])
 
 
+def by_date(time, rain):
+    days = (time - time[0]) / np.timedelta64(1, "D")
+    is_late = time >= np.datetime64("2001-01-20")
+    months = (time + np.timedelta64(3600, "h")).astype("datetime64[M]").astype(int) % 12
+    return (rain * days * months)[is_late].sum() + time.astype(float)[1] / 1e18
+
+
 TIME = {"input_core_dims": [["time"]]}
 CALLS = {
     "cells": lambda apply, t, r: apply(
@@ -71,6 +78,9 @@ CALLS = {
     "the last axis": lambda apply, t, r: apply(np.std, t, **TIME, kwargs={"axis": -1}),
     "lines of two arrays": lambda apply, t, r: apply(
         lambda a, b: np.corrcoef(a, b)[0, 1], t, r, input_core_dims=[["time"]] * 2, vectorize=True
+    ),
+    "dates": lambda apply, t, r: apply(
+        by_date, TEMP.time, r, input_core_dims=[["time"]] * 2, vectorize=True
     ),
     "planes": lambda apply, t, r: apply(
         lambda it: it[..., ::-1, :].cumsum(-1),
@@ -181,7 +191,7 @@ def test_a_failure_names_the_line_and_the_cell_and_commits_nothing(client, store
         ((), {"input_core_dims": ["time"]}, "a list of names for each array"),
         ((1,), TIME, "a list for each of the 2 arguments"),
         ((RAIN,), {"input_core_dims": [["time"], []]}, "argument 2 has the core dimension 'time'"),
-        ((TEMP.time,), {}, "only numbers. Convert dates"),
+        ((TEMP.time.astype(object),), {}, "only numbers"),
         ((np.ones(7),), {"vectorize": True}, "make it a DataArray"),
         ((np.ones(40),), {}, "matches another dimension with time"),
         ((RAIN.assign_coords(lon=RAIN.lon + 1),), {}, "lon"),
@@ -200,6 +210,7 @@ def bucket(soil, rain, capacity, loss=0.3):
     return min(soil, capacity), max(soil - capacity, 0)
 
 
+@NEWEST
 def test_a_recurrence_equals_the_plain_loop(stored):
     rain, capacity = RAIN.astype("float32"), (RAIN.lon / 3 + 1).astype("float32")
     plans = halocline.recur(

@@ -463,6 +463,60 @@ def masks_cells(t, rh):
     return out
 
 
+def loops_over_lines(x):
+    rows, length = x.shape
+    out = np.full((rows, length), np.nan)
+    for row in range(rows):
+        if np.isnan(x[row, 0]):
+            continue
+        total = 0.0
+        for day in range(length):
+            out[row, day] = total = total / 2 + x[row][day]
+    return out
+
+
+def reshapes_its_lines(x):
+    flat = x.reshape(-1, x.shape[-1])
+    out = np.empty_like(flat)
+    for index in np.ndindex(flat.shape[:-1]):
+        out[index] = np.sort(flat[index])
+    return out.reshape(x.shape)
+
+
+def loops_with(work):
+    def loop(x):
+        out, shared = np.zeros(x.shape), np.zeros(x.shape[-1])
+        for row in range(len(x)):
+            out[row] = work(x, row, out, shared)
+        return out
+
+    return loop
+
+
+def carries_between_lines(x):
+    out, total = np.zeros(x.shape), 0.0
+    for row in range(len(x)):
+        out[row] = total = total + x[row, 0]
+    return out
+
+
+def stops_at_some_line(x):
+    out = np.zeros(x.shape)
+    for row in range(len(x)):
+        if x[row, 0] > 2:
+            break
+        out[row] = 1
+    return out
+
+
+def test_dates_give_numpys_months():
+    days = np.arange(-150_000, 150_000, 7)
+
+    inputs = np.datetime64("1970-01-01") + days
+    (found,) = run(lambda it: it.astype("datetime64[M]").astype(int), inputs, is_vectorized=False)
+    np.testing.assert_array_equal(found, inputs.astype("datetime64[M]").astype(int))
+
+
 def test_whole_arrays_are_taken_where_each_line_has_a_certain_meaning():
     x, y = series(float), series(float, seed=1)
     cells = x.ravel(), y.ravel()
@@ -473,6 +527,9 @@ def test_whole_arrays_are_taken_where_each_line_has_a_certain_meaning():
         lambda x: x - x.max(axis=-1, keepdims=True),
         lambda x: np.cumsum(x[:, ::-1], axis=1) / x[..., :1],
         lambda x: np.apply_along_axis(np.sort, -1, x) + np.zeros(x.shape) + np.arange(x.shape[-1]),
+        loops_over_lines,
+        reshapes_its_lines,
+        loops_with(lambda x, row, out, shared: (x * 2)[row] + shared),
         lambda x: np.concatenate([x.T[1:], x.T[:1]]).T,
         lambda x: sum(k * np.roll(x, k, -1) for k in range(3)),
         lambda x: np.stack([x[..., k] for k in range(12)], -1),
@@ -493,11 +550,21 @@ def test_whole_arrays_are_taken_where_each_line_has_a_certain_meaning():
         lambda x: x - x.max(axis=-1),
         lambda x: x * x.shape[0],
         lambda x: x.T,
+        lambda x: x.reshape(x.shape[::-1]).T,
+        lambda x: x * (len(x) > 3),
+        lambda x: x + x.size,
+        carries_between_lines,
+        stops_at_some_line,
+        loops_with(lambda x, row, out, shared: x[row - 1]),
+        loops_with(lambda x, row, out, shared: x[:, row]),
+        loops_with(lambda x, row, out, shared: row if row else 0),
+        loops_with(lambda x, row, out, shared: np.add(shared, x[row], out=shared)),
+        loops_with(lambda x, row, out, shared: np.add(out, x[row], out=out)[row]),
         lambda x: math.sqrt(x),
     ],
 )
 def test_whole_arrays_are_refused_where_lines_would_depend_on_each_other(function):
-    with pytest.raises(halocline.Unsupported, match=r"vectorize=True|line \d+"):
+    with pytest.raises(halocline.Unsupported, match="vectorize=True"):
         run(function, series(float), outputs=[("n",)], is_vectorized=False)
 
 

@@ -92,15 +92,16 @@ def planned(
     operands, sizes = [], dict[str, int]()
     for place, array in labelled.items():
         name = f"argument {place + 1}"
-        if array.dtype.kind not in "biuf":
+        is_time = array.dtype.kind in "mM" and not array.isnull().any()
+        if array.dtype.kind not in "biuf" and not is_time:
             raise Unsupported(
-                f"{name} holds {array.dtype}, and a function can get only numbers. "
-                'Convert dates first, as with coordinate("time.year") or astype("int64").'
+                f"{name} holds {array.dtype}, and a function can get only numbers, or NumPy's "
+                'times without NaT. Convert it first, as with coordinate("time.year").'
             )
         names = {dim: own_name(dim, name) for dim in cores[place]}
         own = frozenset(array.dims).difference(names)
         arguments[place] = Input(name, array.dtype, tuple(names.values()), own)
-        operands.append(_operand(array, names, first))
+        operands.append(_operand(array.astype("int64") if is_time else array, names, first))
         if not (isinstance(array, Plan) and array._step.is_latest):
             sizes |= {new: array.sizes[old] for old, new in names.items()}
 

@@ -33,9 +33,14 @@ class Outer:
     treats these dimensions cell by cell, so nothing can be learnt of them.
     """
 
-    name: str
+    #: Several, if they have been reshaped into one.
+    dims: tuple[str, ...]
     #: After a mask has picked some lines: whether this line is among them.
     is_picked: Atom = TRUE
+
+    @property
+    def name(self) -> str:
+        return " and ".join(self.dims)
 
     def refuse(self, what: str) -> NoReturn:
         emit.refuse(
@@ -43,6 +48,13 @@ class Outer:
             "which is not a core dimension",
             "Pass vectorize=True if it is meant for one cell or line, or work along axis=-1",
         )
+
+
+@dataclass(frozen=True)
+class OuterIndex:
+    """The counter of a loop over the lines, which can only be an index of their dimension."""
+
+    outer: Outer
 
 
 Length: TypeAlias = Atom | Outer
@@ -53,6 +65,17 @@ Index: TypeAlias = Sequence[Atom]
 def extent(length: Length) -> Atom:
     """How many cells a line has along a dimension."""
     return ONE if isinstance(length, Outer) else length
+
+
+def outer_dims(shape: Shape) -> tuple[str, ...]:
+    return tuple(dim for it in shape if isinstance(it, Outer) for dim in it.dims)
+
+
+def count(shape: Shape, what: str) -> Length:
+    """The number of cells, which is unknown but usable if they are just the lines."""
+    if outer_dims(shape) and is_one_cell(shape):
+        return Outer(outer_dims(shape))
+    return ops.multiply(*(inner(it, what) for it in shape))
 
 
 def inner(length: Length, what: str) -> Atom:
@@ -101,6 +124,7 @@ class View(Array):
         return Number.of(ops.load(self.buffer, self.place(index)), self.kind)
 
     def put(self, index: Index, atom: Atom) -> None:
+        emit.check_own_line(self.buffer, outer_dims(self.shape))
         emit.change("store", self.buffer, self.place(index), atom)
 
     def sources(self) -> dict[Buffer, int]:
@@ -158,6 +182,7 @@ def every(shape: Shape) -> Iterator[list[Atom]]:
 def allocated(kind: Kind, shape: Shape, buffer: Buffer | None = None) -> View:
     """An array of zeros."""
     buffer = buffer or emit.scratch(kind.type)
+    buffer.dims = outer_dims(shape)
     emit.change("allocate", buffer, ops.multiply(*map(extent, shape)))
     return View.whole(kind.numpy, shape, buffer)
 
@@ -203,7 +228,7 @@ def _joined(a: Length, b: Length) -> Length:
     if a == b or ONE in (a, b):
         return b if a == ONE else a
     if isinstance(a, Outer) or isinstance(b, Outer):
-        if not (isinstance(a, Outer) and isinstance(b, Outer) and a.name == b.name):
+        if not (isinstance(a, Outer) and isinstance(b, Outer) and a.dims == b.dims):
             outer = a if isinstance(a, Outer) else b
             assert isinstance(outer, Outer)
             outer.refuse("matches another dimension with")

@@ -48,6 +48,8 @@ class Buffer:
     values: list[Any] = field(default_factory=list)
     #: For an input or a table that the function may change: what must then be made a copy.
     site: Site | None = None
+    #: The dimensions along which the lines lie, of those that the function sees it to have.
+    dims: tuple[str, ...] = ()
     #: How many statements that change it have been written.
     version: int = 0
     #: Buffers that may be the same array in Python, but were copied where paths met.

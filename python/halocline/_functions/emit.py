@@ -54,6 +54,8 @@ class Scope:
     parted: int = 0
     #: For a short loop: the hint that unrolls it.
     site: Site | None = None
+    #: For a loop over the lines: their dimensions, and the clock when it began.
+    lines: tuple[tuple[str, ...], int] = ((), 0)
     #: Results that are at hand.
     known: dict[object, Any] = field(default_factory=dict)
 
@@ -247,6 +249,17 @@ def make_twins(a: Buffer, b: Buffer) -> bool:
     return True
 
 
+def check_own_line(buffer: Buffer, whole_dims: tuple[str, ...] = ()) -> None:
+    """A turn of a loop over the lines may change only its own line, and what it has made."""
+    for dims, began in (it.lines for it in writer().scopes):
+        is_own = set(dims) <= set(buffer.dims) - set(whole_dims)
+        if buffer.born < began and not is_own and buffer.role == "scratch":
+            refuse(
+                f"the turns of the loop over {' and '.join(dims)} change something that they share",
+                "Make it inside the loop, or write the function for one line with vectorize=True",
+            )
+
+
 def change(kind: str, buffer: Buffer, *parts: Part) -> None:
     """Writes a statement that changes a buffer."""
     own = writer()
@@ -256,6 +269,7 @@ def change(kind: str, buffer: Buffer, *parts: Part) -> None:
         own.hints[buffer.site] = True
         raise Restart
     check_fresh(buffer)
+    check_own_line(buffer)
     for twin in buffer.twins:
         if not twin.is_stale:
             twin.is_stale = True

@@ -8,7 +8,7 @@ from dataclasses import dataclass, replace
 from typing import Any
 
 from . import arrays, emit, ops, sequences, values
-from .arrays import Array, Formula, Index, Length, Outer, Shape, View
+from .arrays import Array, Formula, Index, Length, Outer, OuterIndex, Shape, View
 from .code import ONE, ZERO, Atom, Constant, Variable
 from .kinds import INT64
 from .numbers import Number
@@ -147,7 +147,7 @@ def _masked(array: Array, mask: Array) -> Array:
         first = [ZERO] * array.ndim
         outers = [it for it in mask.shape if isinstance(it, Outer)]
         is_picked = ops.both(mask.at(first).atom, *(it.is_picked for it in outers))
-        name = f"the picked cells of {outers[0].name}"
+        name = (f"the picked cells of {Outer(arrays.outer_dims(mask.shape)).name}",)
         return Formula((Outer(name, is_picked),), lambda _: array.at(first), [array], array.kind)
     size = array.size("picks cells by a mask along")
     result = arrays.allocated(array.kind, (size,))
@@ -214,7 +214,7 @@ def _viewed(view: View, keys: list[Any], name: str) -> tuple[View, _Picks | None
     offset, kept, by = view.offset, list[tuple[Length, Atom]](), dict[int, Array]()
     advanced: list[tuple[int, int]] = []
     for position, key in enumerate(keys):
-        if isinstance(key, Number | Array):
+        if isinstance(key, Number | Array | OuterIndex):
             advanced.append((position, len(kept)))
         if key is None:
             kept.append((ONE, ZERO))
@@ -224,6 +224,9 @@ def _viewed(view: View, keys: list[Any], name: str) -> tuple[View, _Picks | None
         elif isinstance(key, Number):
             length, stride = axes.pop(0)
             offset = ops.add(offset, ops.multiply(_place(key, length, name), stride))
+        elif isinstance(key, OuterIndex):
+            if axes.pop(0)[0] != key.outer:
+                key.outer.refuse("indexes another dimension by")
         elif isinstance(key, slice):
             length, stride = axes.pop(0)
             if key != slice(None):

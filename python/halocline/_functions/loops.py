@@ -6,12 +6,12 @@ import ast
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 
-from . import emit, expressions, liveness, ops, sequences, statements, values
+from . import arrays, emit, expressions, liveness, ops, sequences, statements, values
 from .code import FALSE, ONE, TRUE, ZERO, Atom
 from .frames import Frame
 from .merging import Head, Meeting
 from .numbers import integer
-from .values import Items, List, Range, Value
+from .values import Items, List, OuterRange, Range, Value
 
 
 class Loop:
@@ -79,6 +79,9 @@ class Loop:
 
     def _for(self, target: ast.expr, source: Value) -> None:
         frame = self._frame
+        if isinstance(source, OuterRange):
+            self._over_lines(target, source)
+            return
         if (known := sequences.unrolled(source)) is not None:
             for item in known:
                 statements.assign(frame, target, item)
@@ -102,6 +105,26 @@ class Loop:
             self._single_turn()
             turns = replace(turns, start=ops.add(turns.start, turns.step))
         self._repeat(write)
+
+    def _over_lines(self, target: ast.expr, source: OuterRange) -> None:
+        """A program has one line, so this has one turn. No turn may depend on another."""
+        own, outers = emit.writer(), tuple(it.outer for it in source.indices)
+        dims, waiting = arrays.outer_dims(outers), list(own.arrivals)
+        around = [dim for it in own.scopes for dim in it.lines[0]]
+        if len({*dims, *around}) < len(dims) + len(around):
+            outers[0].refuse("has two loops over")
+        if shared := [it for it in liveness.assigned(self._node) if it in self._inside]:
+            outers[0].refuse(f"keeps {shared[0]} between the turns of a loop over")
+        began, is_finished = own.tick(), False
+        with emit.inside(emit.Scope(emit.gap(), parted=began, lines=(dims, began))):
+            indices = source.indices
+            statements.assign(self._frame, target, indices if source.gives_tuples else indices[0])
+            self._single_turn()
+            is_finished = True
+        if len(own.arrivals) > len(waiting):
+            outers[0].refuse("may leave early a loop over")
+        if not is_finished:
+            raise emit.Ended
 
     def _repeat(self, write: Callable[[Head, Callable[[], None]], None]) -> None:
         frame, head, hints = self._frame, Head(), emit.writer().hints

@@ -21,7 +21,6 @@ from . import (
     versions,
 )
 from .arrays import Array, Outer
-from .code import ONE
 from .numbers import Number, integer
 from .values import Items, List, Message, Method, Range, Record, Value
 
@@ -48,7 +47,9 @@ def attribute(owner: Value, name: str) -> Value:
             return getattr(owner, name)
     elif isinstance(owner, Range) and name in vars(owner):
         return integer(getattr(owner, name))
-    elif not isinstance(owner, Outer | Range | Items | Message | Method | values.Text):
+    elif not isinstance(
+        owner, Outer | arrays.OuterIndex | Range | Items | Message | Method | values.Text
+    ):
         try:
             found = getattr(owner, name)
         except AttributeError as cause:
@@ -65,7 +66,8 @@ def _of_array(owner: Array | Number, name: str) -> Value:
         case "ndim":
             return values.lifted(len(shape))
         case "size":
-            return integer(owner.size("counts along") if isinstance(owner, Array) else ONE)
+            size = arrays.count(shape, "counts along")
+            return size if isinstance(size, Outer) else integer(size)
         case "dtype":
             return owner.kind.dtype
         case "T" if isinstance(owner, Array):

@@ -13,6 +13,8 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import NoReturn
 
+import numpy as np
+
 from . import arrays, emit, kinds, lists, ops, values
 from .arrays import Length, Outer, View
 from .code import FALSE, ONE, TRUE, ZERO, Atom, Body, Buffer, Type, Variable
@@ -58,7 +60,7 @@ def same(a: Value, b: Value) -> bool:
         return a.cls is b.cls and all(map(same, a.fields.values(), b.fields.values()))
     if isinstance(a, Maybe) and isinstance(b, Maybe):
         return (a.is_none, a.is_unset) == (b.is_none, b.is_unset) and same(a.value, b.value)
-    is_plain = isinstance(a, Number | View | Outer | Range | Conflict | Text | str)
+    is_plain = isinstance(a, Number | View | Outer | Range | Conflict | Text | str | np.dtype)
     return a is b or (is_plain and type(a) is type(b) and a == b)
 
 
@@ -142,7 +144,7 @@ class Meeting:
             texts = [Text.of(it).flags for it in given]
             tests = {k: [it.get(k, FALSE) for it in texts] for own in texts for k in own}
             return Text({k: self._atom(it, "bool", is_new) for k, it in tests.items()})
-        if not others and (isinstance(first, str) or first is UNSET):
+        if not others and (isinstance(first, str | np.dtype) or first is UNSET):
             return first
         return _conflict(first, others[0] if others else first)
 
@@ -179,6 +181,7 @@ class Meeting:
         is_shared = all(it.buffer is buffer for it in given) and self._lasts(buffer)
         if not is_shared and (is_new or buffer not in self._own or first.kind != kind):
             self._own.add(buffer := emit.scratch(kind.type))
+            buffer.dims = arrays.outer_dims(first.shape)
         shape: list[Length] = []
         for lengths in zip(*(it.shape for it in given), strict=True):
             shape += [

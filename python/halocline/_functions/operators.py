@@ -9,7 +9,7 @@ from collections.abc import Mapping
 import numpy as np
 
 from . import arrays, calls, emit, lists, merging, numbers, ops, sequences, values, versions
-from .arrays import Array, Outer, View
+from .arrays import Array, Outer, OuterIndex, View
 from .code import FALSE, TRUE, Atom
 from .numbers import Number, boolean
 from .values import Items, List, Maybe, Message, Range, Record, Text, Value
@@ -50,6 +50,8 @@ def binary(op: ast.operator | ast.cmpop, left: Value, right: Value) -> Value:
     name, method = BINARY[type(op)]
     if isinstance(left, Number) and isinstance(right, Number) and name != "matmul":
         return numbers.binary(name, left, right)
+    if isinstance(left, Outer) and isinstance(right, Outer) and name == "multiply":
+        return arrays.count((left, right), "counts along")
     for one, other, special in ((left, right, f"__{method}__"), (right, left, f"__r{method}__")):
         if isinstance(one, Record) and not issubclass(one.cls, tuple) and special in vars(one.cls):
             return calls.call(getattr(one.cls, special), [one, other])
@@ -125,7 +127,9 @@ def truth(value: Value) -> Atom:
         return arrays.truth(value)
     if isinstance(value, List | Range):
         return ops.differ(sequences.items(value).length, 0)
-    if isinstance(value, Outer | Record | Items | Message | Text) or hasattr(value, "__array__"):
+    if isinstance(value, Outer | OuterIndex | Record | Items | Message | Text) or hasattr(
+        value, "__array__"
+    ):
         values.unusable(value, "a condition")
     return TRUE if value else FALSE
 
@@ -164,7 +168,9 @@ def _equal(left: Value, right: Value) -> Atom | None:
     if any(isinstance(it, Number) for it in pair) and any(isinstance(it, str) for it in pair):
         return FALSE
     for it in (left, right):
-        if isinstance(it, Outer) or (hasattr(it, "__array__") and not isinstance(it, type)):
+        if isinstance(it, Outer | OuterIndex) or (
+            hasattr(it, "__array__") and not isinstance(it, type)
+        ):
             values.unusable(it, "an operand of this operator")
     if isinstance(left, List) and isinstance(right, List) and not right.columns and not right.items:
         return ops.equal(lists.length(left), 0)
@@ -183,7 +189,7 @@ def _identical(left: Value, right: Value) -> Atom:
             is_bool = other.has(lambda it: it.is_bool and (it.is_python or emit.rules().is_numba))
             return ops.both(is_bool, ops.equal(other.truth, one.atom))
     own = [
-        isinstance(values.definite(it), Number | Array | List | Text | tuple)
+        isinstance(values.definite(it), Number | Array | List | Text | Record | tuple)
         for it in (left, right)
     ]
     if all(own):

@@ -173,13 +173,19 @@ class _Writing:
             return (
                 decorated.as_python(value) if self._as_python else value.converted(value.kind.numpy)
             )
+        if given.dtype.kind in "mM":
+            if self._as_python:
+                emit.refuse("np.vectorize would pass dates as other things", "Pass numbers")
+            return values.times(
+                self._argument(replace(given, dtype=np.dtype("int64"))), given.dtype
+            )
         kind, site = kinds.of_dtype(given.dtype), ("input", len(self._inputs))
         buffer = Buffer("input", kind.type, site=site)
         self._inputs.append(Port(given.name, buffer, tuple(map(self._dims.index, given.core_dims))))
         lead: list[Length] = []
         for dim in self._call.other_dims or ():
             # xarray adds no axis before the first that an argument has.
-            lead += [Outer(dim)] if dim in given.other_dims else [ONE] * bool(lead)
+            lead += [Outer((dim,))] if dim in given.other_dims else [ONE] * bool(lead)
         view = View.whole(kind, (*lead, *(self._lengths[it] for it in given.core_dims)), buffer)
         if not view.ndim:
             return decorated.as_python(view.at([])) if self._as_python else view.at([])
@@ -210,7 +216,10 @@ class _Writing:
                 "List each output in output_core_dims, as in [[], []]",
             )
         result: Array | Number = sequences.numeric(members.nan_for_none(returned))
-        shape, lead = arrays.shape_of(result), tuple(map(Outer, self._call.other_dims or ()))
+        shape, lead = (
+            arrays.shape_of(result),
+            tuple(Outer((it,)) for it in self._call.other_dims or ()),
+        )
         is_whole = self._call.other_dims is not None
         is_wrong = shape[: len(lead)] != lead or len(shape) != len(lead) + len(dims)
         is_wrong |= any(isinstance(it, Outer) for it in shape[len(lead) :])

@@ -14,7 +14,7 @@ from typing import Any, NoReturn, TypeAlias
 import numpy as np
 
 from . import arrays, emit
-from .arrays import Array, Formula, Outer, View
+from .arrays import Array, Formula, Outer, OuterIndex, View
 from .code import TRUE, Atom, Buffer, Constant, Part, Site
 from .kinds import Kind
 from .numbers import Number
@@ -53,6 +53,14 @@ class Range:
     start: Atom
     stop: Atom
     step: Atom
+
+
+@dataclass(frozen=True)
+class OuterRange:
+    """`range` of a dimension along which the lines lie, or `np.ndindex` of some."""
+
+    indices: tuple[OuterIndex, ...]
+    gives_tuples: bool
 
 
 @dataclass(eq=False)
@@ -151,6 +159,11 @@ def lifted(given: object, site: Site | None = None) -> Value:
     """A Python object as it is now. With a site, its arrays are the function's own to change."""
     if isinstance(given, enum.Enum) and not isinstance(given, int):
         return given
+    if isinstance(given, np.ndarray | np.generic) and given.dtype.kind in "mM":
+        own: Any = given
+        if np.isnat(own).any() or np.datetime_data(own.dtype)[1] != 1:
+            emit.refuse("the cluster has no NaT, nor multiples of a unit", "Use numbers")
+        return times(lifted(given.astype(np.int64)), given.dtype)
     if isinstance(given, bool | int | float | np.bool_ | np.integer | np.floating):
         return Number.constant(given)
     if isinstance(given, complex | np.complexfloating):
@@ -177,6 +190,12 @@ def lifted(given: object, site: Site | None = None) -> Value:
     if isinstance(given, slice):
         return slice(*map(lifted, (given.start, given.stop, given.step)))
     return _LiftedDict(given) if isinstance(given, dict) else given
+
+
+def times(counts: Value, dtype: np.dtype[Any]) -> Record:
+    from .library.times import Times  # noqa: PLC0415 - the library imports this module.
+
+    return Record(Times, {"counts": counts, "dtype": dtype})
 
 
 class _LiftedDict(Mapping[object, Value]):
@@ -223,7 +242,7 @@ def known(value: Value) -> Any:
             return {key: known(it) for key, it in value.items()}
         case Number() | Array() | Outer() | List() | Maybe() | Conflict() | Record() | Items():
             raise Unknown
-        case Method() | Message() | Text():
+        case Method() | Message() | Text() | OuterIndex() | OuterRange():
             raise Unknown
     return value
 
@@ -257,6 +276,8 @@ def described(value: Value) -> str:
 
 
 def unusable(value: Value, wanted: str) -> NoReturn:
+    if isinstance(value, OuterIndex | OuterRange):
+        (value if isinstance(value, OuterIndex) else value.indices[0]).outer.refuse("counts along")
     if isinstance(value, Outer):
         value.refuse("uses the length of")
     if value is None:

@@ -143,9 +143,8 @@ def _broadcast_shapes(*shapes: Any) -> Any:
     return np.broadcast_arrays(*[np.broadcast_to(0, it) for it in shapes])[0].shape
 
 
-@version("numpy.ndindex")
-def _ndindex(*shape: Any) -> Any:
-    lengths = shape[0] if isinstance(shape[0], tuple) else shape
+@version("numpy.ndindex(lengths)")
+def _ndindex(lengths: Any) -> Any:
     places = np.unravel_index(counted(math.prod(lengths)), lengths)
     return zip(*[map(int, it) for it in places], strict=True)
 

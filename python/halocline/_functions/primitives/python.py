@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 
 from .. import calls, decorated, emit, lists, members, numbers, operators, ops, sequences, values
-from ..arrays import Array
+from ..arrays import Array, Outer, OuterIndex
 from ..code import FALSE, ONE, TRUE, ZERO
 from ..frames import Closure
 from ..kinds import PYTHON_INT, Kind
@@ -22,16 +22,21 @@ from ..versions import Primitive, named, primitive, version
 
 
 @primitive("builtins.len")
-def _length(value: Value) -> Number:
+def _length(value: Value) -> Number | Outer:
     if isinstance(value, Items):
         emit.fail(TypeError, "an iterator has no length")
     if isinstance(value, Record) and not hasattr(value.cls, "_fields"):
         value = next(iter(value.fields.values()))
+    if isinstance(value, Array) and isinstance(value.shape[0], Outer):
+        return value.shape[0]
     return integer(sequences.items(value).length)
 
 
 @primitive("builtins.range", "numba.prange")
-def _range(first: Value, stop: Value = UNSET, step: Value = UNSET, /) -> Range:
+def _range(first: Value, stop: Value = UNSET, step: Value = UNSET, /) -> Value:
+    outer = first if stop is UNSET else stop if first == integer(ZERO) else None
+    if isinstance(outer, Outer) and outer.is_picked == TRUE and step is UNSET:
+        return values.OuterRange((OuterIndex(outer),), gives_tuples=False)
     ends = [values.number(it).as_index() for it in (first, stop, step) if it is not UNSET]
     result = Range(*[ZERO, *ends, ONE][len(ends) > 1 :][:3])
     emit.fail_if(ops.equal(result.step, 0), ValueError, "a range's step is zero")
@@ -93,6 +98,8 @@ def _slice(first: Value, stop: Value = UNSET, step: Value = None, /) -> slice:
 
 def _example(value: Value) -> object:
     """An object of the class that a value has in Python."""
+    if isinstance(value, Outer | OuterIndex):
+        return 0
     examples = {Array: np.empty(0), List: [], Range: range(0), Mapping: {}, Message | Text: ""}
     found = (it for cls, it in examples.items() if isinstance(value, cls))
     if isinstance(value, Record):

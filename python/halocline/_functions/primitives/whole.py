@@ -22,11 +22,11 @@ from .. import (
     values,
 )
 from ..arrays import Array, Formula, Outer, Shape, View
-from ..code import ONE, ZERO, Constant, Variable
+from ..code import FALSE, ONE, TRUE, ZERO, Constant, Variable
 from ..kinds import DTYPES, FLOAT64, INT64, Kind
 from ..numbers import Number
 from ..values import Record, Value
-from ..versions import Primitive, primitive, version
+from ..versions import Primitive, named, primitive, version
 
 
 def _shape(given: Value) -> Shape:
@@ -66,6 +66,8 @@ def _zeros(shape: Value, dtype: Value = None, order: Value = None) -> Value:
 def _asarray(a: Value, dtype: Value = None, order: Value = None) -> Value:
     if isinstance(a, Record) and "imag" in a.fields and (dtype is None or _is_complex(dtype)):
         return a
+    if isinstance(a, Record) and "counts" in a.fields:
+        return a if dtype is None else calls.call(members.attribute(a, "astype"), [dtype])
     if dtype is not None and _kind(dtype).is_float:
         known = sequences.listed(a) if isinstance(a, tuple | values.List) else None
         a = members.nan_for_none(a) if known is None else tuple(map(members.nan_for_none, known))
@@ -120,20 +122,21 @@ def floating(*given: Value) -> Any:
 def _ravel(a: Value, order: Value = None) -> Array:
     _check_order(order if order != "K" else "F")
     array = sequences.array(a)
-    return shapes.merged(array, array.ndim, "runs along")
+    return shapes.reshaped(array, (arrays.count(array.shape, "runs along"),))
 
 
 @primitive("ndarray.reshape")
 def _reshape(a: Value, *shape: Value, order: Value = None) -> Value:
     _check_order(order)
     array, wanted = sequences.array(a), list(_shape(shape[0] if len(shape) == 1 else shape))
-    outers = [it for it in array.shape if isinstance(it, Outer)]
-    kept = array.shape[: array.shape.index(outers[-1]) + 1] if outers else ()
-    if tuple(wanted[: len(kept)]) != kept or any(
-        isinstance(it, Outer) for it in wanted[len(kept) :]
-    ):
-        next(it for it in (*outers, *wanted) if isinstance(it, Outer)).refuse("reshapes")
     size, free = ops.multiply(*map(arrays.extent, array.shape)), Constant("int64", -1)
+    dims = arrays.outer_dims(array.shape)
+    if free in wanted and (
+        unnamed := [it for it in dims if it not in arrays.outer_dims(tuple(wanted))]
+    ):
+        wanted[wanted.index(free)] = Outer(tuple(unnamed))
+    if _lead(array.shape) != _lead(tuple(wanted)):
+        next(it for it in (*array.shape, *wanted) if isinstance(it, Outer)).refuse("reshapes")
     if free in wanted:
         place = wanted.index(free)
         rest = ops.multiply(*(arrays.extent(it) for k, it in enumerate(wanted) if k != place))
@@ -142,8 +145,31 @@ def _reshape(a: Value, *shape: Value, order: Value = None) -> Value:
     is_wrong = ops.either(
         ops.differ(ops.multiply(*lengths), size), *(ops.less(it, 0) for it in lengths)
     )
+    if dims and is_wrong != FALSE:
+        with emit.when(is_wrong):
+            emit.stop("reshape would mix the cells of several lines")
     emit.fail_if(is_wrong, ValueError, "an array of ", size, " cells does not have this shape")
     return shapes.reshaped(array, tuple(wanted)) if wanted else array.at([ZERO] * array.ndim)
+
+
+def _lead(shape: Shape) -> list[object]:
+    """What a reshaping must keep, so that each line keeps its cells."""
+    lead: list[object] = []
+    while any(isinstance(it, Outer) for it in shape):
+        first, shape = shape[0], shape[1:]
+        if isinstance(first, Outer):
+            lead += [(dim, first.is_picked) for dim in first.dims]
+        elif first != ONE:
+            lead.append(first)
+    return lead
+
+
+@primitive("numpy.ndindex")
+def _ndindex(*shape: Value) -> Value:
+    lengths = shape[0] if len(shape) == 1 and isinstance(shape[0], tuple) else shape
+    if lengths and all(isinstance(it, Outer) and it.is_picked == TRUE for it in lengths):
+        return values.OuterRange(tuple(map(arrays.OuterIndex, lengths)), gives_tuples=True)
+    return calls.call(named("numpy.ndindex(lengths)"), [lengths]) if lengths else ((),)
 
 
 @primitive("ndarray.transpose")
@@ -246,10 +272,15 @@ def counted(length: Value) -> Array:
     return Formula((count,), lambda at: Number.of(at[0], INT64), [], INT64)
 
 
+def _copy_of(line: Array) -> View:
+    line.size("sorts along")
+    return arrays.copied(line)
+
+
 @primitive()
 def ascending(line: Array) -> View:
     """A sorted copy, with NaNs last."""
-    copy = arrays.copied(line)
+    copy = _copy_of(line)
     emit.change("sort", copy.buffer)
     return copy
 
@@ -258,7 +289,7 @@ def ascending(line: Array) -> View:
 def ordering(line: Array) -> View:
     """The positions that would sort a line. Equal values keep their order."""
     order = emit.scratch("int64")
-    emit.change("argsort", order, arrays.copied(line).buffer)
+    emit.change("argsort", order, _copy_of(line).buffer)
     return View.whole(INT64, line.shape, order)
 
 
@@ -266,7 +297,7 @@ def ordering(line: Array) -> View:
 def ranked(line: Array, rank: Value) -> tuple[Number, ...]:
     """The value that sorting would put at a place, and the next. It is faster than sorting."""
     found = [Variable(line.kind.type), Variable(line.kind.type)]
-    emit.statement("select", arrays.copied(line).buffer, values.number(rank).as_index(), sets=found)
+    emit.statement("select", _copy_of(line).buffer, values.number(rank).as_index(), sets=found)
     return tuple(Number.of(it, line.kind) for it in found)
 
 
