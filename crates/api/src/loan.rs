@@ -42,8 +42,7 @@ impl Loan {
         let engine = self.engine.clone();
         async move {
             sleep(TERM).await;
-            // The budget is fair, so nothing can be had at once while anybody waits.
-            while engine.reserve(1).now_or_never().is_some() {
+            while !engine.is_memory_wanted() {
                 sleep(POLL).await;
             }
         }

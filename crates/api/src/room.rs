@@ -8,7 +8,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use halocline_catalog::Version;
 use halocline_core::{Labels, Result};
-use halocline_engine::{Budget, Engine, Reservation};
+use halocline_engine::{Budget, Engine, MemoryUse, Reservation};
 use parking_lot::Mutex;
 
 use crate::{
@@ -62,13 +62,13 @@ impl Shares {
 pub struct Workspace {
     /// What each user may hold of `parsed`, as their plans do while they wait for a turn.
     users_parsed: Shares,
-    parsed: Budget,
-    labels: Budget,
+    parsed: MemoryUse,
+    labels: MemoryUse,
     users_plans: UserTurns,
     plans: Turns,
     /// One more turn, with room of its own, for whoever finds those taken. It is soon taken back.
     brief: Turns,
-    brief_labels: Budget,
+    brief_labels: MemoryUse,
 }
 
 /// What a plan needs in order to be made.
@@ -80,33 +80,24 @@ pub struct Seat {
     pub limit: Duration,
 }
 
-async fn reserve_unless_small(budget: &Budget, bytes: u64) -> Reservation {
-    if bytes <= FREE_BYTES { Reservation::default() } else { budget.reserve(bytes).await }
-}
-
 impl Workspace {
-    fn new(engine: &Engine) -> Self {
-        let eighth = || Budget::new(engine.memory_bytes() / 8);
+    /// It takes three [steps](Engine::request_memory), from this one on.
+    fn new(engine: &Engine, step: u8) -> Self {
+        let [parsed, labels, brief_labels] = [0, 1, 2].map(|nth| engine.request_memory(step + nth));
         let (users_plans, plans) = (UserTurns::new(PLANS_A_USER), Turns::new(PLANS_AT_ONCE));
         let users_parsed = Shares::new(engine.memory_bytes() / 16);
-        let (brief, brief_labels) = (Turns::new(1), Budget::new(engine.memory_bytes() / 16));
-        Self {
-            users_parsed,
-            parsed: eighth(),
-            labels: eighth(),
-            users_plans,
-            plans,
-            brief,
-            brief_labels,
-        }
+        let brief = Turns::new(1);
+        Self { users_parsed, parsed, labels, users_plans, plans, brief, brief_labels }
     }
 
     /// Waits for room to parse some JSON, or a message that holds some.
     pub async fn for_parsing(&self, user: &str, text: &[u8]) -> Reservation {
         let values = memchr::memchr_iter(b',', text).count() as u64;
         let bytes = COPIES * text.len() as u64 + VALUE_BYTES * values;
-        let share = reserve_unless_small(&self.users_parsed.of(user), bytes).await;
-        share.and(reserve_unless_small(&self.parsed, bytes).await)
+        if bytes <= FREE_BYTES {
+            return Reservation::default();
+        }
+        self.users_parsed.of(user).reserve(bytes).await.and(self.parsed.reserve(bytes).await)
     }
 
     /// Waits for room to plan with these versions' labels. It holds none of them while it waits.
@@ -122,8 +113,12 @@ impl Workspace {
         for version in versions {
             bytes += engine.catalog().labels(&version.labels).await?.memory_bytes();
         }
-        let take = async |labels: &Budget, turns: &Turns, limit| {
-            (reserve_unless_small(labels, COPIES * bytes).await, turns.take().await, limit)
+        let take = async |labels: &MemoryUse, turns: &Turns, limit| {
+            let room = match COPIES * bytes {
+                ..=FREE_BYTES => Reservation::default(),
+                bytes => labels.reserve(bytes).await,
+            };
+            (room, turns.take().await, limit)
         };
         let (room, shared, limit) = tokio::select! {
             biased;
@@ -136,7 +131,7 @@ impl Workspace {
 
 impl Room {
     pub fn new(engine: Engine) -> Self {
-        let (own, witness) = (Workspace::new(&engine), Workspace::new(&engine));
+        let (own, witness) = (Workspace::new(&engine, 0), Workspace::new(&engine, 3));
         let unconfirmed = UserTurns::new(UNCONFIRMED_PLANS);
         Self { shares: Shares::new(engine.memory_bytes() / 4), engine, unconfirmed, own, witness }
     }

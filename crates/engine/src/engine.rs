@@ -8,8 +8,8 @@ use halocline_platform::{Buffer, Platform};
 use halocline_store::{Store, Totals};
 
 use crate::{
-    Backups, Coordinator, Ingest, Outside, Probe, Reader, Replicator, Reservation, Settings,
-    Witnesses, coordinator::FanOut, local::LocalNode, replicator::Alarms, worker::Worker,
+    Backups, Coordinator, Ingest, MemoryUse, Outside, Probe, Reader, Replicator, Reservation,
+    Settings, Witnesses, coordinator::FanOut, local::LocalNode, replicator::Alarms, worker::Worker,
 };
 
 /// A handle to a running node.
@@ -141,6 +141,16 @@ impl Engine {
     /// Waits for room for a client's upload or read.
     pub async fn reserve(&self, bytes: u64) -> Reservation {
         self.local.memory.clients.reserve(bytes).await
+    }
+
+    /// Whether any client is waiting for that.
+    pub fn is_memory_wanted(&self) -> bool {
+        self.local.memory.clients.is_wanted()
+    }
+
+    /// The memory for a step of answering a request. Its holders may wait for steps with higher numbers.
+    pub fn request_memory(&self, step: u8) -> MemoryUse {
+        self.local.memory.request_step(step)
     }
 
     /// Waits until work starts that needs more memory than its budget has. It is for one caller.

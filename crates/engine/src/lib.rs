@@ -46,7 +46,7 @@ pub use coordinator::{Coordinator, Edit, Request, Work};
 pub use engine::Engine;
 pub use halocline_protocol::unpack_pieces;
 pub use ingest::{Ingest, Part};
-pub use local::{Budget, Reservation, Rims, Settings, Sharing, Striping, TILES_BYTES};
+pub use local::{Budget, MemoryUse, Reservation, Rims, Settings, Sharing, Striping, TILES_BYTES};
 pub use outside::{Intake, Outside, Reading};
 pub use probe::Probe;
 pub use reader::Reader;

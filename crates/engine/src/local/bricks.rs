@@ -139,7 +139,7 @@ impl LocalNode {
         turn: Option<SemaphorePermit<'_>>,
     ) -> Result<(Entry, Size, Vec<Digest>)> {
         let memory =
-            self.memory.buffers(self.draft_bytes(&form) + producer.memory_bytes(), account).await;
+            self.memory.buffers(self.draft_bytes(&form) + producer.memory_bytes(), account).await?;
         self.write_holding((memory, turn), shard, key, form, producer, account).await
     }
 
@@ -185,7 +185,7 @@ impl LocalNode {
         poll_ready: PollReady<S>,
         advance: fn(&mut S) -> Result<bool>,
     ) -> Result<S> {
-        let _memory = self.memory.buffers(bytes, account).await;
+        let _memory = self.memory.buffers(bytes, account).await?;
         let mut more = true;
         while more {
             poll_fn(|context| poll_ready(&mut state, context)).await?;

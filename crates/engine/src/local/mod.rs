@@ -4,8 +4,10 @@ mod bricks;
 mod budget;
 mod deadlines;
 mod health;
+mod ledger;
 mod line;
 mod locks;
+mod memory;
 mod peers;
 mod rims;
 mod row_heads;
@@ -16,13 +18,14 @@ mod tiles;
 use std::{ops::Deref, sync::Arc};
 
 pub use bricks::{Form, PRODUCER_BYTES, PollReady, Producer, STEP_TILES, TileByTile};
-pub use budget::{Budget, DEPTHS, Memory, Reservation, SharedBudget, join_reply};
+pub use budget::{Budget, Reservation, join_reply};
 use halocline_catalog::Catalog;
 use halocline_core::{Digest, ErrorKind, Peer, Placement, ReplicaSet, Result, error};
 use halocline_platform::{Account, Platform, Share, Workers};
 use halocline_store::{Store, Totals};
 pub use line::Line;
 pub use locks::{KeyLock, KeyLocks};
+pub use memory::{DEPTHS, Memory, MemoryUse};
 pub use peers::Peers;
 pub use row_heads::{RowHead, RowHeads};
 pub use rows::{Row, WrittenRow};
@@ -71,7 +74,7 @@ impl LocalNode {
     ) -> Self {
         Self(Arc::new(Services {
             peers: Peers::new(platform.network.clone(), catalog.clone()),
-            memory: Memory::divide(settings.memory_bytes),
+            memory: Memory::new(settings.memory_bytes),
             shared_reading: SharedReading::new(settings.memory_bytes),
             row_heads: RowHeads::default(),
             deadlines: <_>::default(),

@@ -53,7 +53,8 @@ impl LocalNode {
         account: &Account,
         feed: impl FnOnce(Row) -> F,
     ) -> Result<(WrittenRow, T)> {
-        let memory = self.memory.rows.reserve(folder.memory_bytes() + Draft::memory_bytes()).await;
+        let bytes = folder.memory_bytes() + Draft::memory_bytes();
+        let memory = self.memory.rows.reserve_share(account.share, bytes).await;
         let ((dtype, tiling), folder, writer) = (folder.form(), folder.into(), AtomicWaker::new());
         let form = Form { dtype, tiling, rim: None };
         let row =

@@ -156,7 +156,7 @@ impl Supply {
         let bytes = loads.iter().map(|load| self.bytes(&load.region())).max().unwrap_or(0);
         let _memory = (
             self.memory.reserve(bytes).await,
-            self.local.memory.buffers(bytes, &self.account).await,
+            self.local.memory.buffers(bytes, &self.account).await?,
         );
         for load in loads {
             self.spool_load(&load, &reading, &spool).await?;
@@ -200,7 +200,7 @@ impl Supply {
 
     /// The hash of a box of the files, for a node that has read it too.
     pub async fn hash_of(&self, cells: Region) -> Result<Digest> {
-        let _memory = self.local.memory.witness_inputs[0].reserve(self.bytes(&cells)).await;
+        let _memory = self.local.memory.import_checks.reserve(self.bytes(&cells)).await;
         Ok(self.read(cells, &self.intake.reading(Arc::default())).await?.hash)
     }
 

@@ -72,7 +72,9 @@ impl Worker {
         outside: Arc<dyn Outside>,
     ) -> Self {
         let services = Services {
-            memo: Arc::new(AnswerMemo::new(local.memory.memo_bytes)),
+            memo: Arc::new(
+                AnswerMemo::new(local.memory.memo_bytes).shown_on(local.memory.memo_gauge()),
+            ),
             key_locks: Arc::default(),
             local: local.clone(),
             reader,

@@ -12,6 +12,7 @@ use std::{
 
 use futures::future::join;
 use halocline_engine::Engine;
+use halocline_platform::Buffer;
 use mimalloc::sys::mi_option_purge_delay;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::{sleep, timeout};
@@ -25,6 +26,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A node is short of memory once it is this near its limit, since it grows on for a while.
 const LEAST_MARGIN_BYTES: u64 = 80 << 20;
 
+/// Without a few unused buffers, every read and message would fault in its pages.
+const LEAST_POOL_BYTES: usize = 8 << 20;
+
 /// Raised to ask every thread to give back what it has freed.
 static ROUND: AtomicU64 = AtomicU64::new(0);
 
@@ -33,12 +37,14 @@ pub(super) async fn watch(engine: Engine, memory_bytes: u64) {
     let outside = AtomicU64::new(outside_bytes());
     let margin = LEAST_MARGIN_BYTES.max(memory_bytes / 8);
     let is_short = || resident_bytes() + margin > outside.load(Relaxed) + memory_bytes;
-    join(shrink_when_quiet(&engine, &outside), keep_nothing_when_short(&engine, is_short)).await;
+    let keeping = keep_nothing_when_short(&engine, (memory_bytes / 8) as usize, is_short);
+    join(shrink_when_quiet(&engine, &outside), keeping).await;
 }
 
 /// Has freed memory given back at once while the node is short of it, or has work that is larger than
 /// its budget. Huge pages are then refused too, since one byte in use holds a whole one.
-async fn keep_nothing_when_short(engine: &Engine, is_short: impl Fn() -> bool) {
+/// At other times the pool of buffers may keep `pool_bytes`.
+async fn keep_nothing_when_short(engine: &Engine, pool_bytes: usize, is_short: impl Fn() -> bool) {
     // With the allocator's own delay of a second, each job faulted in the pages of the last.
     let usual = PERIOD.as_millis() as _;
     mimalloc::option_set(mi_option_purge_delay, usual);
@@ -46,7 +52,9 @@ async fn keep_nothing_when_short(engine: &Engine, is_short: impl Fn() -> bool) {
         while timeout(LOOK_EVERY, engine.oversized_work()).await.is_err() && !is_short() {}
     };
     loop {
+        Buffer::keep_unused(pool_bytes);
         shortage().await;
+        Buffer::keep_unused(pool_bytes.min(LEAST_POOL_BYTES));
         let were_allowed = allow_huge_pages(false);
         mimalloc::collect(true);
         mimalloc::option_set(mi_option_purge_delay, 0);

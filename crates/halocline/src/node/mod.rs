@@ -147,7 +147,6 @@ async fn serve(
     let gateway = Gateway::new(&locations.unwrap_or_default(), threads)?;
     tokio::spawn(folders.scrub(engine.scrub_interval));
     let memory = engine.memory_bytes;
-    halocline_platform::Buffer::keep_unused((memory / 8) as usize);
     let engine = Engine::start(platform, Arc::new(gateway.clone()), catalog, engine).await?;
     let clients = transport.serve(socket, Arc::new(engine.clone()));
     let (dir, simd) = (

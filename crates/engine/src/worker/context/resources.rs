@@ -3,14 +3,14 @@
 //! A run has only a few turns of each kind. That keeps the cores and the disk busy, and it stops a
 //! large job from queueing all its bricks for the node's memory ahead of a small one.
 
-use halocline_core::{BrickId, Counters};
+use halocline_core::{BrickId, Counters, Result};
 use halocline_platform::{Account, Activity, Priority, Share, Stopwatch};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::lineup::Lineup;
 use crate::{
     crosscheck::Role,
-    local::{Budget, DEPTHS, LocalNode, Reservation, SharedBudget},
+    local::{Budget, DEPTHS, LocalNode, Reservation},
     wire::{RunId, Spec, StripePlan},
 };
 
@@ -26,7 +26,7 @@ pub struct Resources {
     summary_turns: Semaphore,
     /// An author and its witnesses keep the same order, and so can share their reading.
     summary_lineup: Lineup,
-    /// A run may take half of each of the node's budgets for carries and halos.
+    /// A run may take half of what its user may hold of carries and halos, and all for its summaries.
     inputs: Budget,
     summary_inputs: [Budget; DEPTHS],
 }
@@ -46,7 +46,7 @@ impl Resources {
         // Keepers are waiting for each shard that this node holds, so none may queue for a turn.
         let holds = |plan: &&StripePlan| plan.holders().contains(&local.me().id);
         let lanes: usize = spec.stripes.iter().filter(holds).map(|plan| plan.lanes).sum();
-        let half = |all: &SharedBudget| Budget::new(all.bytes() / 2);
+        let summary_bytes = local.memory.summary_inputs(0, false).bytes();
         Self {
             output_account: account(priority).timed(timer, Activity::Compute),
             exchange_account: account(priority.awaited()).timed(timer, Activity::Summarise),
@@ -54,8 +54,8 @@ impl Resources {
             lineup: Lineup::default(),
             summary_turns: Semaphore::new(cores + 1 + for_disks),
             summary_lineup: Lineup::default(),
-            inputs: half(&local.memory.inputs),
-            summary_inputs: local.memory.summary_inputs.each_ref().map(half),
+            inputs: Budget::new(local.memory.inputs.bytes() / 2),
+            summary_inputs: [summary_bytes; DEPTHS].map(Budget::new),
             local,
         }
     }
@@ -105,25 +105,28 @@ impl Resources {
     }
 
     /// Waits for room for what one of the output's bricks gets from other nodes.
-    pub async fn reserve_inputs(&self, bytes: u64) -> [Reservation; 2] {
+    pub async fn reserve_inputs(&self, bytes: u64) -> Result<Reservation> {
+        self.local.memory.admit(bytes)?;
         let (all, share) = (&self.local.memory.inputs, self.output_account.share);
-        let room = [self.inputs.reserve(bytes).await, all.reserve_share(share, bytes).await];
+        let room = self.inputs.reserve(bytes).await.and(all.reserve_share(share, bytes).await);
         if bytes > self.inputs.bytes() {
             self.local.oversized.notify_one();
         }
-        room
+        Ok(room)
     }
 
-    /// The same for a summary with this many exchanges below it. Each depth has a budget of its
+    /// The same for a summary with this many exchanges below it. Each depth is a use of its
     /// own, so a summary never holds memory that those which it waits for will need.
     pub async fn reserve_summary(&self, depth: usize, bytes: u64, role: Role) -> Vec<Reservation> {
         let (memory, share) = (&self.local.memory, self.output_account.share);
         match role {
             Role::Author => vec![
                 self.summary_inputs[depth].reserve(bytes).await,
-                memory.summary_inputs[depth].reserve_share(share, bytes).await,
+                memory.summary_inputs(depth, false).reserve_share(share, bytes).await,
             ],
-            Role::Witness => vec![memory.witness_inputs[depth].reserve_share(share, bytes).await],
+            Role::Witness => {
+                vec![memory.summary_inputs(depth, true).reserve_share(share, bytes).await]
+            }
         }
     }
 

@@ -6,7 +6,10 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use futures::{
@@ -64,6 +67,8 @@ impl<V> Slot<V> {
 struct Table<K, V> {
     values: BTreeMap<K, Slot<V>>,
     shelves: BTreeMap<u32, Shelf<K>>,
+    /// The bytes on all shelves.
+    gauge: Arc<AtomicU64>,
 }
 
 struct Shelf<K> {
@@ -79,8 +84,15 @@ pub struct Memo<K, V> {
 
 impl<K: Ord + Clone + Send + 'static, V: Weigh + Clone + Send + Sync + 'static> Memo<K, V> {
     pub fn new(capacity: u64) -> Self {
-        let table = Table { values: BTreeMap::new(), shelves: BTreeMap::new() };
+        let table =
+            Table { values: BTreeMap::new(), shelves: BTreeMap::new(), gauge: Arc::default() };
         Self { table: Arc::new(Mutex::new(table)), capacity }
+    }
+
+    /// Has it note on this gauge how much it holds.
+    pub fn shown_on(self, gauge: Arc<AtomicU64>) -> Self {
+        self.table.lock().gauge = gauge;
+        self
     }
 
     /// The key's value, and how many have asked for it. If `make` is needed it runs until `stop`
@@ -136,7 +148,7 @@ impl<K: Ord + Clone + Send + 'static, V: Weigh + Clone + Send + Sync + 'static> 
 
     /// Forgets the finished values that are not wanted.
     pub fn retain(&self, wanted: impl Fn(&K) -> bool) {
-        let Table { values, shelves } = &mut *self.table.lock();
+        let Table { values, shelves, gauge } = &mut *self.table.lock();
         for shelf in shelves.values_mut() {
             for (key, _) in shelf.keys.iter().filter(|(key, _)| !wanted(key)) {
                 values.remove(key);
@@ -144,6 +156,7 @@ impl<K: Ord + Clone + Send + 'static, V: Weigh + Clone + Send + Sync + 'static> 
             shelf.keys.retain(|(key, _)| wanted(key));
             shelf.bytes = shelf.keys.iter().map(|(_, bytes)| bytes).sum();
         }
+        gauge.store(shelves.values().map(|shelf| shelf.bytes).sum(), Relaxed);
     }
 }
 
@@ -175,6 +188,7 @@ impl<K: Ord, V: Weigh + Clone + Send + Sync + 'static> Table<K, V> {
         let shelf = self.shelves.entry(shelf).or_insert(Shelf { keys: VecDeque::new(), bytes: 0 });
         shelf.keys.push_back((key, bytes));
         shelf.bytes += bytes;
+        self.gauge.store(self.shelves.values().map(|shelf| shelf.bytes).sum(), Relaxed);
     }
 }
 

@@ -69,7 +69,7 @@ impl FormulaMaker {
                 Some(_) => (Place::default(), HaloFetch::Later),
                 None => (self.take_place(brick).await, HaloFetch::Now),
             };
-            let memory = self.reserve_inputs(brick).await;
+            let memory = self.reserve_inputs(brick).await?;
             let total = place.ticket.as_ref().map(|_| self.exchange.summarise_ahead(brick));
             let inputs =
                 join(self.gather_inputs(brick, halos), OptionFuture::from(total)).await.0?;
@@ -144,10 +144,11 @@ impl FormulaMaker {
 
     async fn reserve_folded_inputs(&self, brick: BrickId) -> Reservation {
         let bytes = self.exchange.input_bytes(brick, &[self.plan.root()]).await;
-        self.context.local.memory.folded_inputs.reserve(bytes).await
+        let share = self.context.resources.output_account().share;
+        self.context.local.memory.folded_inputs.reserve_share(share, bytes).await
     }
 
-    async fn reserve_inputs(&self, brick: BrickId) -> [Reservation; 2] {
+    async fn reserve_inputs(&self, brick: BrickId) -> Result<Reservation> {
         let resources = &self.context.resources;
         let _waiting = resources.output_account().lap(Activity::Reserve);
         resources.reserve_inputs(self.exchange.input_bytes(brick, &[self.plan.root()]).await).await

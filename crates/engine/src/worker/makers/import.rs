@@ -115,7 +115,7 @@ impl ImportMaker {
         // It waits on the network, so it takes its memory from the budget whose holders may do that.
         let memory = resources
             .reserve_inputs(local.draft_bytes(&form) + TILES_AT_ONCE as u64 * tile_bytes)
-            .await;
+            .await?;
         let mut draft = local.draft(shard, form, account).await?;
         let mut cells = Buffer::default();
         let positions: Vec<_> = tiling.positions().points_along(plan.layout().time_axis).collect();

@@ -92,7 +92,7 @@ impl ReviveMaker {
 
         // Packs lie across time, and a brick's file along it, so all are read before any is written.
         let bytes = local.draft_bytes(&form) + packs.iter().map(Pack::plain_bytes).sum::<u64>();
-        let memory = resources.reserve_inputs(bytes).await;
+        let memory = resources.reserve_inputs(bytes).await?;
         let read = |pack: Pack| async move {
             let tiles =
                 self.vault.read_pack(&pack, account.share).await.map_err(|it| self.own(it))?;
