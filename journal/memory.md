@@ -36,4 +36,4 @@ so a pass now decodes only the slices that its tile needs. That was not measured
 
 ## What is left
 
-The budgets still add up to more than `--memory`, so several kinds of work at once, on cells that do not compress, could pass it. A voter that never rests counts its catalog's growth as work, and so may give pages back needlessly.
+The budgets have since become [one ledger](ledger.md). A voter that never rests counts its catalog's growth as work, and so may give pages back needlessly.

@@ -73,9 +73,16 @@ def test_the_widest_window_stays_within_the_memory_limit(tmp_path: Path) -> None
         assert peak_mib(cluster) <= 512 + PROGRAM_MIB
 
 
-@pytest.mark.xfail(reason="a line is held whole, whatever the limit", strict=True)
-def test_the_longest_line_stays_within_the_memory_limit(tmp_path: Path) -> None:
-    with started(tmp_path / "cluster", "--threads", 1, "--memory", "128MiB") as cluster:
+@pytest.mark.parametrize("memory_mib", [128, 512])
+def test_the_longest_line_stays_within_the_memory_limit_or_is_refused(
+    tmp_path: Path, memory_mib: int
+) -> None:
+    with started(tmp_path / "cluster", "--threads", 1, "--memory", f"{memory_mib}MiB") as cluster:
         source = halocline.connect(cluster.dir).generate("a", {"lat": 4096, "lon": 4096})
-        source.astype("f8").median().submit("b").result(timeout=600)
-        assert peak_mib(cluster) <= 128 + PROGRAM_MIB
+        job = source.astype("f8").median().submit("b")
+        if memory_mib == 512:
+            assert job.result(timeout=600).read() == np.nanmedian(source.read().astype("f8"))
+        else:
+            with pytest.raises(halocline.JobFailed, match=r"needs \d+ MiB .* --memory is 128 MiB"):
+                job.result(timeout=600)
+        assert peak_mib(cluster) <= memory_mib + PROGRAM_MIB

@@ -1,0 +1,42 @@
+# One ledger of memory
+
+**Problem.** Each use of memory had a budget of its own, so that no wait could close a circle. There were over forty, with a further six in the API, and they added up to 2.4 times `--memory`.
+Yet a busy use could not have an idle one's room: on machines of two cores the median node waited a fifth of its time for memory or a turn. A request above its budget was charged as the budget, and then took what it liked.
+The default followed the threads alone. It was 512 MiB on a machine of 8 GiB, and 8 GiB in a container of 512 MiB.
+
+## The default
+
+It is half of the machine's memory, or of the least limit of the process's control groups, less the program's 100 MiB. It is at most 1 GiB a thread, and at least 64 MiB. `up` divides the machine among its nodes first.
+Two cores with 8 GiB now get 2 GiB. Under a limit of 512 MiB, a node with 32 threads peaked at 186 MiB in a rolling mean. The page cache and the catalog's quota use the same limit, since a control group counts both.
+
+## The ledger
+
+`local/ledger.rs` has the rules, and the reason why they cannot deadlock. In short:
+
+- Uses are in the order in which they may wait for each other, and a use that holds nothing is always granted its next request.
+- Every other request must fit under five rising ceilings. Clients, rows and loaded tiles may hold 12 of 32 parts. With inputs that is 16, with summaries 19, with buffers 26, and with replies 27.
+  So buffers are sure of 7 parts, as they were before, and have up to 16 for each user when the others are idle. They had 7.5 at most.
+- Small jobs have their own queues and two more parts. Large ones are served by which user holds least.
+- The memo is charged what it holds, and not its 6 parts.
+- A piece of work that is larger than `--memory` is refused, with both sizes.
+
+| Option | Why not, or why |
+|---|---|
+| One semaphore | Bricks ask for their inputs all at once, and would hold everything while they wait for other nodes' summaries. Those nodes do the same |
+| A floor for each use, and a common rest | There are 32 uses for summaries alone, so floors would be smaller than one request. A request above its floor can deadlock again |
+| Serve later uses first, with no ceilings | At a job's start the inputs take it all. Each finished brick then frees about 1 MiB, where a pass needs 10 |
+| Each job declares its largest chain, and is admitted if that fits | It is a strict bound. But two jobs can be admitted in opposite orders on two nodes, so it needs an order for the whole cluster. The leader's queue could give one. Not built |
+| **Ceilings, with room above them for first requests** | Chosen |
+
+These were reasoned about, and only the last was built.
+
+**It is not a strict bound.** First requests are granted whatever is held, so several large ones at once can pass it. A request above a sixteenth of the memory therefore waits while other work drains, and new large work waits for it.
+It goes ahead only once nothing has come free for 250 ms, which is when its own job's other pieces fill the memory. Reservations are also estimates, and the allocator's own waste is [held down separately](memory.md).
+
+## What the tests found
+
+- The limit for replies was first doubled. A crowd of readers then had 13 replies unsent on a node, where the test allows 8. It is a sixteenth again.
+- With a `--memory` of 1 MiB, one pass is above every ceiling, so each use went one at a time, and a scan read 3.06 copies against its limit of 3.05. The total is now never taken as less than 64 MiB.
+- Writing the order down showed an old circle. An import's reader held buffers and waited for a witness's inputs, whose holders could wait for buffers. Checking an import is now a use of its own, after buffers. No hang had been seen.
+- The median of one line of 16,777,216 cells took 719 MiB with a limit of 128. It is now refused below 473 MiB, and took 447 with 512.
+- The price of refusing: a histogram of 1,000 bins needs 88 MiB by its estimate, and used to run with `--memory 64MiB`.
