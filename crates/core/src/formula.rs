@@ -5,7 +5,8 @@ use std::{collections::BTreeSet, ops::Range};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blocks, DType, Gather, Layout, LineKind, Lines, Map, Reduce, Region, Run, Scan, Stencil, Table,
+    Blocks, DType, Gather, Layout, LineKind, Lines, Map, Reduce, Region, Run, Scan, Stencil,
+    StencilKind, Table,
 };
 
 /// Operations on one grid. An operator's cells are in that grid's coordinates, unless they go into
@@ -169,6 +170,7 @@ impl Operator {
     pub fn run(&self) -> Option<&Run> {
         match &self.action {
             Action::Run(run) | Action::Lines(Lines { kind: LineKind::Run(run), .. }) => Some(run),
+            Action::Stencil(Stencil { kind: StencilKind::Run { run, .. }, .. }) => Some(run),
             _ => None,
         }
     }

@@ -10,7 +10,14 @@ impl Operator {
     /// A hash of what it does, without the tables and groups that grow with an array.
     pub fn outline(&self) -> Digest {
         if let Some(Run { key, sizes, output, .. }) = self.run() {
-            return Digest::by_names(&("Run", key, sizes, output));
+            let program = Digest::by_names(&("Run", key, sizes, output));
+            return match &self.action {
+                Action::Stencil(Stencil {
+                    kind: StencilKind::Run { edges, axes, .. },
+                    reaches,
+                }) => Digest::by_names(&(program, edges, axes, reaches)),
+                _ => program,
+            };
         }
         let action = match &self.action {
             Action::Read(_) => Digest::by_names(&"Read"),

@@ -35,22 +35,28 @@ pub struct Ruler {
     /// Its dimension.
     pub dim: String,
     /// Its labels from the start of the operator's domain. Of evenly spaced ones it has the first two.
-    labels: Option<Coord>,
+    labels: Option<CoordValues>,
+    /// The attributes that say which times those count, if they do.
+    clock: Vec<(String, String)>,
 }
 
 impl Ruler {
     /// It leaves out labels that would take more than `most_bytes`.
-    pub fn new(axis: usize, dim: &str, mut labels: Option<Coord>, most_bytes: u64) -> Self {
-        if let Some(Coord { values: CoordValues::Numbers(dtype, bytes), .. }) = &mut labels
+    pub fn new(axis: usize, dim: &str, coord: Option<Coord>, most_bytes: u64) -> Self {
+        let attrs = coord.iter().flat_map(|coord| &coord.attrs);
+        let clock =
+            attrs.filter_map(|(name, text)| Some((name.clone(), text.as_str()?.into()))).collect();
+        let mut labels = coord.map(|coord| coord.values);
+        if let Some(CoordValues::Numbers(dtype, bytes)) = &mut labels
             && (bytes.as_chunks().0.iter().zip(0..))
                 .all(|(label, index)| evenly_spaced(*dtype, bytes, index) == Some(*label))
             && dtype.size() == 8
         {
             bytes.truncate(16);
         }
-        let mut ruler = Self { axis, dim: dim.into(), labels };
+        let mut ruler = Self { axis, dim: dim.into(), labels, clock };
         if ruler.bytes() > most_bytes {
-            ruler.labels = None;
+            (ruler.labels, ruler.clock) = (None, Vec::new());
         }
         ruler
     }
@@ -62,8 +68,7 @@ impl Ruler {
 
     /// A coordinate with only the label at this index.
     pub fn label(&self, index: u64) -> Option<Coord> {
-        let all = self.labels.as_ref()?;
-        let values = match &all.values {
+        let values = match self.labels.as_ref()? {
             CoordValues::Text(names) => CoordValues::Text(vec![names.get(index as usize)?.clone()]),
             CoordValues::Numbers(dtype, bytes) => {
                 let listed = bytes.chunks(dtype.size()).nth(index as usize).map(<[u8]>::to_vec);
@@ -72,7 +77,9 @@ impl Ruler {
                 CoordValues::Numbers(*dtype, cell.into())
             }
         };
-        Some(Coord { values, ..all.clone() })
+        let attrs =
+            self.clock.iter().map(|(name, text)| (name.clone(), text.clone().into())).collect();
+        Some(Coord { name: self.dim.clone(), dims: vec![self.dim.clone()], values, attrs })
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DType, Digest, Fold, Map, Region, Scalar, Window};
+use crate::{DType, Digest, Fold, Map, Region, Run, Scalar, Window};
 
 /// A stencil. The exchange of halos needs only its `reaches`, and the kernel only its `kind`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,6 +54,8 @@ pub enum StencilKind {
     Variance(Variance),
     /// As `Weights`, but it makes up for the taps that are missing.
     CompensatedWeights { weights: Arc<[f64]>, edges: Vec<Edge>, rule: Compensation },
+    /// A user's program, which takes a window of floats in C order of `axes`, and gives a `dtype`.
+    Run { run: Box<Run>, edges: Vec<Edge>, axes: Vec<usize>, dtype: DType },
 }
 
 /// Which variance a window gives.
@@ -130,6 +132,7 @@ impl Stencil {
     pub fn output(&self, input: DType) -> DType {
         match &self.kind {
             StencilKind::Shift { .. } => input,
+            StencilKind::Run { dtype, .. } => *dtype,
             StencilKind::Stack(layers) => layers.last().map_or(input, |layer| layer.dtype),
             _ if input.is_float() => input,
             _ => DType::Float64,

@@ -32,7 +32,7 @@ fn run(program: &Arc<Program>, lanes: usize) -> Option<Result<Vec<Vec<u8>>, Fail
         cells
     }));
     let (inputs, room) = arrays.split_at_mut(program.inputs.len());
-    let inputs = Vec::from_iter(inputs.iter().map(|cells| Input { cells, lines: None }));
+    let inputs = Vec::from_iter(inputs.iter().map(|cells| Input::Lines(cells)));
     let mut outputs = Vec::from_iter(room.iter_mut().map(|it| Some(&mut it[..])));
     let mut calls = (0..PAUSES).map(|_| interpreter.advance(LINES, &inputs, &mut outputs));
     let ended = calls.find(|it| *it != Ok(Progress::Paused))?;

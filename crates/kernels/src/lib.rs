@@ -37,7 +37,7 @@ pub use map::{Named, Types, map};
 pub use reduce::{Reducer, Tally};
 pub use scan::{Lane, Overflow, Scanner};
 pub use simd::Width;
-pub use stencil::{Scratch, stencil};
+pub use stencil::{Neighbourhoods, Scratch, stencil};
 pub use transpose::transpose;
 
 /// Part of every reuse key. Raise it when many kernels' cells or faces change, or when any work that

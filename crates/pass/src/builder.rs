@@ -64,8 +64,6 @@ pub enum Input {
     Table(Table),
     /// A function of cells, lines or blocks takes nothing.
     Nothing,
-    /// A user's program takes something to tell of its work.
-    Run(OnPause),
     /// A scan takes what came before the brick.
     Scan(ScanStart),
     /// A stencil takes the cells of other bricks that its windows reach.
@@ -94,6 +92,7 @@ pub struct Builder {
     times: BTreeMap<usize, Range<u64>>,
     extents: BTreeMap<usize, Extent>,
     makers: BTreeMap<usize, TileMaker>,
+    on_pause: OnPause,
 }
 
 impl Builder {
@@ -118,7 +117,13 @@ impl Builder {
             last,
             extents: BTreeMap::new(),
             makers: BTreeMap::new(),
+            on_pause: Arc::new(|| {}),
         }
+    }
+
+    /// Has the users' programs that are added from now on tell of their work.
+    pub fn on_pause(&mut self, on_pause: OnPause) {
+        self.on_pause = on_pause;
     }
 
     /// How an operator's part of the brick is cut.
@@ -166,17 +171,8 @@ impl Builder {
                 TileMaker::Gather(table.recut_into(&extent.tiling, time))
             }
             (Action::Gather(_), Input::Table(table)) => TileMaker::Gather(table),
-            (action, Input::Run(on_pause)) => {
-                let tile = extent.tiling.largest_tile();
-                let all = match action {
-                    Action::Lines(lines) => {
-                        extent.tiling.whole_from(lines.first_axis(cells)).largest_tile()
-                    }
-                    _ => tile,
-                };
-                let results_bytes = if all > tile { all * this.dtype.size() as u64 } else { 0 };
-                let run = this.run().expect("only a program is given this");
-                TileMaker::Run(Runner::new(run, on_pause, results_bytes).into())
+            (Action::Run(_) | Action::Lines(_), Input::Nothing) if this.run().is_some() => {
+                TileMaker::Run(Runner::new(this, &extent.tiling, self.on_pause.clone()).into())
             }
             (Action::Lines(lines), Input::Nothing) => {
                 let len = this.domain.cells_over(lines.first_axis(cells)..cells.rank());
@@ -206,7 +202,9 @@ impl Builder {
             }
             (Action::Stencil(stencil), Input::Halos(halos)) => {
                 let input = self.formula.input_of(operator).dtype;
-                TileMaker::Stencil(Box::new(Windows::new(stencil.clone(), input, halos)))
+                let runner =
+                    this.run().map(|_| Runner::new(this, &extent.tiling, self.on_pause.clone()));
+                TileMaker::Stencil(Box::new(Windows::new(stencil.clone(), input, halos, runner)))
             }
             (Action::Reduce(_), Input::Results(boxes)) => TileMaker::Results(boxes),
             _ => panic!("operator {operator} was given another kind of operator's input"),

@@ -24,6 +24,15 @@ pub enum TileMaker {
 }
 
 impl TileMaker {
+    /// The state of a user's program, if it runs one.
+    pub fn runner(&self) -> Option<&Runner> {
+        match self {
+            Self::Run(runner) => Some(runner),
+            Self::Stencil(windows) => windows.runner.as_ref(),
+            _ => None,
+        }
+    }
+
     /// Fills `output`, whose region is set. Only a scan may be given no output, and it returns its
     /// total if this was its last tile. After `Pending` it must be given the same output again.
     pub fn make(
@@ -45,7 +54,7 @@ impl TileMaker {
             Self::Gather(table) => ready!(table.fill(&output.region, &mut output.cells))?,
             Self::Map(map) => apply(map, operator, inputs, output)?,
             Self::Run(runner) => ready!(runner.make(operator, inputs, output))?,
-            Self::Stencil(windows) => windows.make(operator, inputs, output)?,
+            Self::Stencil(windows) => ready!(windows.make(operator, inputs, output))?,
             Self::Lines(kernel, types) => {
                 let inputs =
                     types.iter().zip(inputs).map(|(&dtype, it)| (dtype, &it.region, &it.cells[..]));

@@ -12,6 +12,7 @@ use halocline_core::{Action, DType, Formula, Region, Result};
 use crate::{
     FinishedScan, Tile,
     maker::TileMaker,
+    run::Runner,
     schedule::{Extent, Schedule, Step, StepKind},
 };
 
@@ -84,11 +85,11 @@ impl Pass {
     pub fn memory(&self) -> Memory {
         let mut memory = Memory { tiles: self.schedule.bytes, tables: 0, arriving: 0 };
         for (operator, maker) in &self.makers {
+            memory.tiles += maker.runner().map_or(0, Runner::memory_bytes);
             match maker {
                 TileMaker::Read(source) => memory.arriving += source.memory_bytes(),
                 TileMaker::Gather(table) => memory.tables += table.memory_bytes(),
                 TileMaker::Lines(kernel, types) => memory.tiles += kernel.memory_bytes(types.len()),
-                TileMaker::Run(runner) => memory.tiles += runner.memory_bytes(),
                 TileMaker::Blocks(kernel) => {
                     memory.tiles +=
                         kernel.memory_bytes(self.extents[operator].tiling.largest_tile())
@@ -200,7 +201,7 @@ impl Pass {
         let maker = makers.get_mut(&step.operator).expect("the operator is in the pass");
         let made = maker.make(operator, &step.position, &inputs, output.as_mut())?;
         let Poll::Ready(finished) = made else {
-            (self.unfinished, self.is_paused) = (output, matches!(maker, TileMaker::Run(_)));
+            (self.unfinished, self.is_paused) = (output, maker.runner().is_some());
             return Poll::Pending;
         };
         self.finished.extend(finished);

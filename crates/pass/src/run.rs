@@ -1,102 +1,143 @@
-//! Running a user's program over the cells or the whole lines of tiles.
+//! Running a user's program over the cells, the windows or the whole lines of tiles.
 
-use std::{sync::Arc, task::Poll};
+use std::{
+    sync::Arc,
+    task::{Poll, ready},
+};
 
 use halocline_core::{
-    Action, CoordValues, Operator, Region, Result, Ruler, Run, copy_cells, error,
+    Action, CoordValues, Operator, Region, Result, Ruler, Run, Tiling, copy_cells, error,
 };
-use halocline_kernels::line_pairs;
+use halocline_kernels::{Neighbourhoods, line_pairs};
 use halocline_program::{Failure, Input, Interpreter, Program, Progress};
 
 use crate::Tile;
 
 /// Is told of each millisecond or so that a program has worked.
-pub type OnPause = Box<dyn Fn() + Send>;
+pub type OnPause = Arc<dyn Fn() + Send + Sync>;
 
-/// The state of one program during a pass.
+/// The state of one program during a pass. A call that is `Pending` has worked for long enough, and
+/// must be made again with the same tiles.
 pub struct Runner {
-    run: Run,
-    on_pause: OnPause,
-    /// Both it and the count of its outputs wait for a computing thread, since verifying takes time.
-    interpreter: Option<(Interpreter, usize)>,
+    driver: Driver,
+    memory_bytes: u64,
     /// For each input that has fewer lines than the tile, the one that goes with each of those.
     shared: Vec<Option<Vec<usize>>>,
-    is_paused: bool,
-    /// All the results of some lines, which may fill many tiles.
+    /// All the results of some lines, if they fill several tiles.
     results: Tile,
-    results_bytes: u64,
+    pub windows: Neighbourhoods,
+}
+
+struct Driver {
+    run: Run,
+    on_pause: OnPause,
+    /// With the number of its outputs. It waits for a computing thread, since verifying takes time.
+    interpreter: Option<(Interpreter, usize)>,
+    is_paused: bool,
 }
 
 impl Runner {
-    /// `results_bytes` is for all the results of a tile's lines, if those are cut into several tiles.
-    pub fn new(run: &Run, on_pause: OnPause, results_bytes: u64) -> Self {
-        let (run, shared, results) = (run.clone(), Vec::new(), Tile::default());
-        Self { run, on_pause, interpreter: None, shared, is_paused: false, results, results_bytes }
+    pub fn new(operator: &Operator, tiling: &Tiling, on_pause: OnPause) -> Self {
+        let run = operator.run().expect("the operator runs a program").clone();
+        let own_bytes = match &operator.action {
+            Action::Lines(lines) => {
+                let whole = tiling.whole_from(lines.first_axis(&tiling.region));
+                whole.largest_tile() * operator.dtype.size() as u64
+            }
+            Action::Stencil(stencil) => {
+                let sides = tiling.grid().iter().zip(tiling.region.shape());
+                let tile = Vec::from_iter(sides.map(|(&(_, side), len)| side.min(len)));
+                Neighbourhoods::memory_bytes(&tile, &stencil.reaches)
+            }
+            _ => 0,
+        };
+        let (memory_bytes, (shared, results, windows)) =
+            (run.memory_bytes + own_bytes, Default::default());
+        let driver = Driver { run, on_pause, interpreter: None, is_paused: false };
+        Self { driver, memory_bytes, shared, results, windows }
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        self.run.memory_bytes + self.results_bytes
+        self.memory_bytes
     }
 
-    /// It is `Pending` when it has worked for long enough, and must then be given the same tiles again.
+    pub fn is_paused(&self) -> bool {
+        self.driver.is_paused
+    }
+
+    /// The [`windows`](Self::windows) have been filled for this output.
+    pub fn make_from_windows(
+        &mut self,
+        operator: &Operator,
+        output: &mut Tile,
+    ) -> Poll<Result<()>> {
+        let (cells, Neighbourhoods { starts, places, .. }) = (self.windows.cells(), &self.windows);
+        let input = Input::Windows { cells, starts, places };
+        self.driver.advance(operator, &output.region, &[input], &mut output.cells)
+    }
+
+    /// For a program of cells or of lines.
     pub fn make(
         &mut self,
         operator: &Operator,
         inputs: &[&Tile],
         output: &mut Tile,
     ) -> Poll<Result<()>> {
+        let Self { driver, shared, results, .. } = self;
         let (all, line_rank) = match &operator.action {
             Action::Lines(lines) => (lines.makes(&output.region), lines.results.len()),
             _ => (output.region.clone(), 0),
         };
-        if all == output.region {
-            return self.advance(operator, (&all, line_rank), inputs, &mut output.cells);
-        }
-        if self.is_paused || self.results.region != all {
-            let mut results = std::mem::take(&mut self.results);
-            if !self.is_paused {
-                results.reset(all.clone(), operator.dtype);
-            }
-            let progress = self.advance(operator, (&all, line_rank), inputs, &mut results.cells);
-            self.results = results;
-            std::task::ready!(progress)?;
-        }
-        let size = operator.dtype.size();
-        copy_cells((&all, &self.results.cells), (&output.region, &mut output.cells), size);
-        Poll::Ready(Ok(()))
-    }
-
-    /// Fills a box of whole lines, each of which spans its last `line_rank` axes.
-    fn advance(
-        &mut self,
-        operator: &Operator,
-        (cells, line_rank): (&Region, usize),
-        inputs: &[&Tile],
-        output: &mut [u8],
-    ) -> Poll<Result<()>> {
-        let across = cells.rank() - line_rank;
-        let face = Region::from_iter(cells.0[..across].iter().cloned());
-        if !self.is_paused {
+        if driver.is_paused || results.region != all {
+            let face = Region::from_iter(all.0[..all.rank() - line_rank].iter().cloned());
             let lines_of = |input: &&Tile| {
-                (input.region.0[..across] != face.0[..]).then(|| {
-                    let mut pairs = line_pairs(cells, &input.region, line_rank);
+                (!input.region.0.starts_with(&face.0)).then(|| {
+                    let mut pairs = line_pairs(&all, &input.region, line_rank);
                     pairs.sort_unstable_by_key(|&(_, line)| line);
                     pairs.into_iter().map(|(own, _)| own).collect()
                 })
             };
-            self.shared = inputs.iter().map(lines_of).collect();
+            if !driver.is_paused {
+                *shared = inputs.iter().map(lines_of).collect();
+            }
+            let inputs =
+                Vec::from_iter(inputs.iter().zip(&*shared).map(|(tile, lines)| match lines {
+                    Some(lines) => Input::Listed { cells: &tile.cells, lines },
+                    None => Input::Lines(&tile.cells),
+                }));
+            if all == output.region {
+                return driver.advance(operator, &face, &inputs, &mut output.cells);
+            }
+            if !driver.is_paused {
+                results.reset(all.clone(), operator.dtype);
+            }
+            ready!(driver.advance(operator, &face, &inputs, &mut results.cells))?;
         }
+        copy_cells(
+            (&all, &results.cells),
+            (&output.region, &mut output.cells),
+            operator.dtype.size(),
+        );
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl Driver {
+    /// Runs the program once for each cell of `face`.
+    fn advance(
+        &mut self,
+        operator: &Operator,
+        face: &Region,
+        inputs: &[Input],
+        output: &mut [u8],
+    ) -> Poll<Result<()>> {
         let (interpreter, output_count) = match &mut self.interpreter {
             Some(ready) => ready,
             empty => empty.insert(interpreter(&self.run)?),
         };
-        let inputs = inputs.iter().zip(&self.shared);
-        let inputs =
-            inputs.map(|(tile, lines)| Input { cells: &tile.cells, lines: lines.as_deref() });
         let mut outputs = Vec::from_iter((0..*output_count).map(|_| None));
         outputs[self.run.output] = Some(output);
-        let progress =
-            interpreter.advance(face.cells() as usize, &Vec::from_iter(inputs), &mut outputs);
+        let progress = interpreter.advance(face.cells() as usize, inputs, &mut outputs);
         self.is_paused = progress == Ok(Progress::Paused);
         match progress {
             Ok(Progress::Finished) => Poll::Ready(Ok(())),

@@ -1,9 +1,11 @@
 //! A stencil's way through a brick: each tile is computed from the tiles and halos around it.
 
+use std::task::Poll;
+
 use halocline_core::{DType, Operator, Region, Result, Stencil, StencilKind, Tiling, Window};
 use halocline_kernels::Scratch;
 
-use crate::{Buffer, Tile};
+use crate::{Buffer, Tile, run::Runner};
 
 /// Cells of another brick that a stencil's windows reach.
 pub struct Halo {
@@ -72,15 +74,25 @@ pub struct Windows {
     halos: Vec<Halo>,
     spare: Vec<Buffer>,
     scratch: Scratch,
+    /// If the stencil is a user's program.
+    pub runner: Option<Runner>,
 }
 
 impl Windows {
-    pub fn new(stencil: Stencil, input: DType, halos: Vec<Halo>) -> Self {
-        Self { stencil, input, halos, spare: Vec::new(), scratch: Scratch::default() }
+    pub fn new(stencil: Stencil, input: DType, halos: Vec<Halo>, runner: Option<Runner>) -> Self {
+        Self { stencil, input, halos, spare: Vec::new(), scratch: Scratch::default(), runner }
     }
 
-    pub fn make(&mut self, operator: &Operator, inputs: &[&Tile], output: &mut Tile) -> Result<()> {
-        let Self { stencil, input, halos, spare, scratch } = self;
+    pub fn make(
+        &mut self,
+        operator: &Operator,
+        inputs: &[&Tile],
+        output: &mut Tile,
+    ) -> Poll<Result<()>> {
+        let Self { stencil, input, halos, spare, scratch, runner } = self;
+        if let Some(runner) = runner.as_mut().filter(|it| it.is_paused()) {
+            return runner.make_from_windows(operator, output);
+        }
         let window = stencil.window(&operator.domain, &output.region);
         halos.iter_mut().try_for_each(|halo| halo.decode_for(&window, spare))?;
         let decoded = halos.iter().flat_map(|halo| &halo.decoded);
@@ -94,11 +106,15 @@ impl Windows {
             let within = all.filter(|(region, _)| region.meets(part));
             boxes.extend(within.map(|(region, cells)| (region.plus(offset), &cells[..])));
         }
+        if let (Some(runner), StencilKind::Run { edges, axes, .. }) = (runner, &stencil.kind) {
+            runner.windows.fill((&stencil.reaches, edges, axes), *input, &window, &boxes);
+            return runner.make_from_windows(operator, output);
+        }
         halocline_kernels::stencil(stencil, *input, &window, &boxes, &mut output.cells, scratch);
         output.packings = match (&stencil.kind, inputs.first()) {
             (StencilKind::Shift { .. } | StencilKind::Fill, Some(tile)) => tile.packings.clone(),
             _ => stencil.packings(*input),
         };
-        Ok(())
+        Poll::Ready(Ok(()))
     }
 }

@@ -24,7 +24,7 @@ pub fn run_program<'py>(
     lines: usize,
     inputs: Vec<PyBackedBytes>,
 ) -> PyResult<Vec<Bound<'py, PyBytes>>> {
-    let mut run = Run::new(program, &sizes, lines, &inputs).map_err(exception)?;
+    let mut run = Run::new(program, &sizes, lines, inputs).map_err(exception)?;
     while py.detach(|| run.advance()).map_err(exception)? == Progress::Paused {
         py.check_signals()?;
     }
@@ -40,13 +40,13 @@ struct Run {
     interpreter: Interpreter,
     lines: usize,
     /// Each input's cells, and whether all the lines share them.
-    inputs: Vec<(Aligned<64>, bool)>,
+    inputs: Vec<(PyBackedBytes, bool)>,
     zeros: Vec<usize>,
     outputs: Vec<Aligned<64>>,
 }
 
 impl Run {
-    fn new(program: &str, sizes: &[u64], lines: usize, given: &[PyBackedBytes]) -> Result<Self> {
+    fn new(program: &str, sizes: &[u64], lines: usize, given: Vec<PyBackedBytes>) -> Result<Self> {
         let program = Arc::new(verify(program)?);
         let interpreter = Interpreter::new(program.clone(), sizes)?;
         let due = program.inputs.len();
@@ -55,12 +55,13 @@ impl Run {
         let parameters = program.inputs.iter().chain(&program.outputs).zip(interpreter.lengths());
         let line_bytes = Vec::from_iter(parameters.map(|(it, len)| len * it.kind.dtype().size()));
         let mut inputs = Vec::new();
-        for (nth, (cells, &line)) in given.iter().zip(&line_bytes).enumerate() {
+        for (nth, (cells, &line)) in given.into_iter().zip(&line_bytes).enumerate() {
             let fits = [line, line * lines].contains(&cells.len());
             ensure!(fits, Invalid, "input {nth} has neither one line nor {lines}");
-            let mut copy = Aligned::new(cells.len());
-            copy.copy_from_slice(cells);
-            inputs.push((copy, cells.len() == line));
+            let is_aligned = cells.as_ptr().cast::<u64>().is_aligned();
+            ensure!(is_aligned, Invalid, "input {nth} is not aligned to eight bytes");
+            let is_shared = cells.len() == line;
+            inputs.push((cells, is_shared));
         }
         let outputs = line_bytes[due..].iter().map(|line| Aligned::new(line * lines)).collect();
         Ok(Self { interpreter, lines, inputs, zeros: vec![0; lines], outputs })
@@ -68,9 +69,9 @@ impl Run {
 
     fn advance(&mut self) -> Result<Progress> {
         let inputs = self.inputs.iter();
-        let inputs = Vec::from_iter(inputs.map(|(cells, is_shared)| Input {
-            cells,
-            lines: is_shared.then_some(&self.zeros[..]),
+        let inputs = Vec::from_iter(inputs.map(|(cells, is_shared)| match is_shared {
+            true => Input::Listed { cells, lines: &self.zeros },
+            false => Input::Lines(cells),
         }));
         let mut outputs = Vec::from_iter(self.outputs.iter_mut().map(|it| Some(&mut it[..])));
         let progress = self.interpreter.advance(self.lines, &inputs, &mut outputs);

@@ -64,7 +64,7 @@ impl Branch {
         Self { array, is_stored, cut: BTreeSet::new() }
     }
 
-    fn with(&self, array: Array) -> Self {
+    pub fn with(&self, array: Array) -> Self {
         Self { array, is_stored: self.is_stored, cut: self.cut.clone() }
     }
 
@@ -107,7 +107,7 @@ impl Branch {
         Ok(self)
     }
 
-    fn may_wrap<'a>(&self, dims: impl IntoIterator<Item = &'a String>) -> Result<()> {
+    pub fn may_wrap<'a>(&self, dims: impl IntoIterator<Item = &'a String>) -> Result<()> {
         require(dims.into_iter().all(|dim| !self.cut.contains(dim)), "a cut dimension cannot wrap")
     }
 }

@@ -113,6 +113,26 @@ impl Array {
         Ok(self.with_cells(self.dtype.or_float64(), &cells))
     }
 
+    /// The one of its `cells` that is at some offsets from a place, given the rules for some axes.
+    pub(crate) fn neighbour(
+        &self,
+        cells: &[f64],
+        place: usize,
+        (axes, edges): (&[usize], &[Rule]),
+        offsets: &[i64],
+    ) -> f64 {
+        let mut index = self.index(place);
+        let mut beyond = None;
+        for (&axis, &edge) in axes.iter().zip(edges) {
+            match edge.find(index[axis] as i64 + offsets[axis], self.shape[axis] as i64) {
+                Some(x) => index[axis] = x,
+                None if edge == Rule::Missing => return f64::NAN,
+                None => beyond = Some(0.0),
+            }
+        }
+        beyond.unwrap_or(cells[self.place(&index)])
+    }
+
     pub(crate) fn stencil(&self, stencil: &Stencil) -> Result<Self> {
         let Stencil { dims, shape, weights, edges, skipna, missing } = stencil;
         let rule = missing.as_deref().unwrap_or(if *skipna { "rescale" } else { "propagate" });
@@ -140,21 +160,10 @@ impl Array {
         taps.sort_by(|a, b| a.0.cmp(&b.0));
 
         let cells = self.floats();
-        let value = |mut index: Vec<u64>, offsets: &[i64]| {
-            let mut beyond = None;
-            for (&axis, &edge) in axes.iter().zip(edges) {
-                match edge.find(index[axis] as i64 + offsets[axis], self.shape[axis] as i64) {
-                    Some(x) => index[axis] = x,
-                    None if edge == Rule::Missing => return f64::NAN,
-                    None => beyond = Some(0.0),
-                }
-            }
-            beyond.unwrap_or(cells[self.place(&index)])
-        };
         let sum = |place: usize| {
             let (mut sum, mut present, mut total) = (0.0, 0.0, 0.0);
             for (at, weight) in &taps {
-                let tap = value(self.index(place), at);
+                let tap = self.neighbour(&cells, place, (&axes, edges), at);
                 total += weight;
                 if !tap.is_nan() || rule == "propagate" {
                     sum += weight * tap;

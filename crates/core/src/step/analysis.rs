@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{Operand, WrittenCoord, one};
-use crate::{Closed, Fold, Label, Method, QuantileMethod};
+use crate::{Closed, Edge, Fold, Label, Method, QuantileMethod};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -28,9 +28,12 @@ pub struct RunProgram {
     pub output: usize,
     #[serde(default)]
     pub others: Vec<Operand>,
-    /// Of the core dimensions that no input has.
+    /// Of the core dimensions that no input has, or of a window.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub sizes: BTreeMap<String, u64>,
+    /// With these, the core dimensions are those of a window around each cell.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub edges: BTreeMap<String, Edge>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -3,6 +3,8 @@
 //! It is filled one slab at a time, which is small enough to stay in the first-level cache unless the
 //! stencil reaches along a leading axis.
 
+use std::ops::Range;
+
 use halocline_core::{Edge, Reach, Region};
 
 use super::{
@@ -117,6 +119,22 @@ impl<'a> Frame<'a> {
                 work(&slab[start..], output);
             }
         }
+    }
+
+    /// Calls `work` with each slab, and the place of its first cell in the whole frame.
+    #[inline(always)]
+    pub fn each_slab(&self, memory: &mut Buffer, mut work: impl FnMut(usize, &[f64])) {
+        let len = self.region.cells_over(self.split..self.region.rank()) as usize;
+        let slab = memory.items(len);
+        for number in 0..self.region.cells_over(0..self.split) as usize {
+            self.fill(number, slab);
+            work(number * len, slab);
+        }
+    }
+
+    /// The places in a slab of the first taps of the output's cells.
+    pub fn runs(&self) -> impl Iterator<Item = Range<usize>> {
+        self.runs.iter().map(|&start| start..start + self.run_len)
     }
 
     fn fill(&self, number: usize, slab: &mut [f64]) {

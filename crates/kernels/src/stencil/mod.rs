@@ -3,6 +3,7 @@
 mod convert;
 mod frame;
 mod gradient;
+mod neighbourhoods;
 mod rolling;
 mod shift;
 mod smooth;
@@ -15,6 +16,7 @@ use halocline_core::{
     Compensation, DType, MissingTaps, Reach, Region, Stencil, StencilKind, Window,
 };
 
+pub use self::neighbourhoods::Neighbourhoods;
 use self::{
     gradient::Gradient,
     rolling::{Gaps, Rolling},

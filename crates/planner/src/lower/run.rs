@@ -1,10 +1,10 @@
-//! `run`: a user's program, for each cell or for whole lines.
+//! `run`: a user's program, for each cell, each window or each whole line.
 
 use std::sync::Arc;
 
 use halocline_core::{
-    Action, Cut, DType, Index, LineKind, Lines, Region, Result, Ruler, Run, RunProgram, ensure,
-    error, limits,
+    Action, Cut, DType, Edge, Function, Index, LineKind, Lines, Reach, Region, Result, Ruler, Run,
+    RunProgram, StencilKind, ensure, error, limits,
 };
 use halocline_formats::counts_time;
 use halocline_program::{Interpreter, LANES, Parameter, Program};
@@ -57,10 +57,10 @@ impl Lowering<'_> {
             return Err(error!(Invalid, "{dim:?} has a size, but is no core dimension"));
         }
         let call = Call { step, program, arguments };
-        let mut result = if call.program.dims.is_empty() {
-            self.run_on_cells(&call)?
-        } else {
-            self.run_on_lines(&call)?
+        let mut result = match (step.edges.is_empty(), call.program.dims.is_empty()) {
+            (false, _) => self.run_on_windows(&call)?,
+            (true, true) => self.run_on_cells(&call)?,
+            (true, false) => self.run_on_lines(&call)?,
         };
         result.labels.attrs = Arc::default();
         Ok(result)
@@ -72,15 +72,53 @@ impl Lowering<'_> {
         let (value, mut terms) = self.broadcast_all(first, &Vec::from_iter(others))?;
         value.stored("be the only input of a function")?;
         terms.insert(0, Term::Cells(value.operator));
-        let axes = value.dims().into_iter().map(|dim| Ok((value.schema.axis(&dim)?, dim)));
-        let rulers = self.rulers(&value.labels, axes.collect::<Result<_>>()?);
-        let run = call.run(Vec::new(), LANES, rulers)?;
+        let run = call.run(Vec::new(), LANES, self.rulers_of(&value))?;
         let mut frame = value.frame(&mut self.graph);
         let inputs = terms.into_iter().zip(&call.program.inputs);
         let inputs = inputs.map(|(term, input)| frame.convert(term, input.kind.dtype()));
         let inputs: Vec<_> = inputs.collect::<Result<_>>()?;
         let operator = frame.add(Action::Run(run), &inputs, call.output().kind.dtype())?;
         Ok(value.with(&self.graph, operator))
+    }
+
+    fn run_on_windows(&mut self, call: &Call) -> Result<Value> {
+        let (Program { dims, inputs, .. }, RunProgram { sizes, edges, .. }) =
+            (&*call.program, call.step);
+        let (input, dtype) = (&inputs[0], call.output().kind.dtype());
+        let takes_window =
+            inputs.len() == 1 && input.dims.len() == dims.len() && input.kind.dtype().is_float();
+        ensure!(
+            takes_window && call.output().dims.is_empty(),
+            Invalid,
+            "a function of windows takes one window of floats, and gives one number"
+        );
+        let is_described =
+            |dim| sizes.get(dim).is_some_and(|&it| it > 0) && edges.contains_key(dim);
+        ensure!(
+            edges.len() == dims.len() && dims.iter().all(is_described),
+            Invalid,
+            "a window needs a size of at least 1 and an edge rule for each of {dims:?}, and no others"
+        );
+        let (cells, most) = (sizes.values().copied().fold(1, u64::saturating_mul), limits::WEIGHTS);
+        ensure!(cells <= most, Invalid, "a function's window has at most {most} cells");
+
+        let value = call.arrays().next().expect("there is an input").clone();
+        let reach = |dim: &str| {
+            let (before, periodic) = (sizes[dim] / 2, edges[dim] == Edge::Periodic);
+            Ok((
+                Reach { axis: value.along(dim)?, before, after: sizes[dim] - 1 - before, periodic },
+                edges[dim],
+            ))
+        };
+        let mut sides = call.core_dims(input).into_iter().map(reach).collect::<Result<Vec<_>>>()?;
+        let axes = sides.iter().map(|it| it.0.axis).collect();
+        sides.sort_by_key(|it| it.0.axis);
+        let (reaches, edges): (Vec<_>, _) = sides.into_iter().unzip();
+        let run = call
+            .run(dims.iter().map(|dim| sizes[dim]).collect(), LANES, self.rulers_of(&value))?
+            .into();
+        let floats = self.unary(value, Function::Cast(input.kind.dtype()))?;
+        self.stencil(floats, StencilKind::Run { run, edges, axes, dtype }, &reaches)
     }
 
     /// The lines get a grid of their own. Its first axes run across them. Each input's core dimensions,
@@ -217,6 +255,12 @@ impl Lowering<'_> {
             }
         }
         self.reshaped(&results, [across, own].concat())
+    }
+
+    fn rulers_of(&mut self, value: &Value) -> Vec<Ruler> {
+        let axes =
+            value.dims().into_iter().filter_map(|dim| Some((value.schema.axis(&dim).ok()?, dim)));
+        self.rulers(&value.labels, axes.collect())
     }
 
     /// For some axes, each with its dimension.

@@ -110,6 +110,7 @@ fn each_cell(operator: &Operator) -> f64 {
             StencilKind::Rolling { .. } | StencilKind::Gradient { .. } | StencilKind::Fill => PASS,
             StencilKind::Interpolate { .. } => 2.0 * PASS,
             StencilKind::Stack(_) => unreachable!("stacks are made once stages are cut"),
+            StencilKind::Run { run, .. } => PASS + run.cost as f64,
             StencilKind::Shift { .. } => MAP,
             StencilKind::Variance(_) => match stencil.reaches.split_last() {
                 Some((last, others @ [_, ..])) => {

@@ -49,7 +49,7 @@ fn unrolled_bytes(stencil: &Stencil, reads: &Region, layout: &Layout) -> u64 {
     let across = (0..reads.rank()).filter(|&other| other != axis);
     let face: u64 = across.map(|other| layout.cuts[other].tile.min(reads.len(other))).product();
     match stencil.kind {
-        StencilKind::Variance(_) if stencil.reaches.len() > 1 => {
+        StencilKind::Variance(_) | StencilKind::Run { .. } if stencil.reaches.len() > 1 => {
             let side = |axis: usize| {
                 let reach = stencil.reaches.iter().find(|reach| reach.axis == axis);
                 let margin = reach.map_or(0, |reach| reach.before + reach.after);
@@ -57,7 +57,9 @@ fn unrolled_bytes(stencil: &Stencil, reads: &Region, layout: &Layout) -> u64 {
             };
             (0..reads.rank()).map(side).product::<u64>() * size_of::<f64>() as u64
         }
-        StencilKind::Rolling { .. } | StencilKind::Variance(_) if laps => {
+        StencilKind::Rolling { .. } | StencilKind::Variance(_) | StencilKind::Run { .. }
+            if laps =>
+        {
             face * (before + after) * size_of::<f64>() as u64
         }
         _ => 0,

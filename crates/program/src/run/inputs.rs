@@ -1,5 +1,7 @@
 //! Reading inputs, whose lines lie one after another, into lanes.
 
+use std::ops::Range;
+
 use bytemuck::{Pod, cast_slice, cast_slice_mut};
 use halocline_kernels::transpose;
 
@@ -12,13 +14,30 @@ use crate::{
     operations::Held,
 };
 
-/// The cells of one input.
+/// The cells of one input, which have its type and are aligned to its size.
+#[allow(missing_docs)]
 #[derive(Clone, Copy)]
-pub struct Input<'a> {
-    /// Whole lines of the input's type, one after another, and aligned to a cell's size.
-    pub cells: &'a [u8],
-    /// Which of those goes with each line that is run. Without it, each has its own.
-    pub lines: Option<&'a [usize]>,
+pub enum Input<'a> {
+    /// A line for each that is run, one after another.
+    Lines(&'a [u8]),
+    /// Any number of lines, and which of those goes with each that is run.
+    Listed { cells: &'a [u8], lines: &'a [usize] },
+    /// Lines that overlap: where each starts, and how far each of its cells is from there.
+    Windows { cells: &'a [u8], starts: &'a [usize], places: &'a [usize] },
+}
+
+impl<'a> Input<'a> {
+    #[inline(always)]
+    fn cells<C: Cell>(self) -> &'a [C] {
+        let (Self::Lines(cells) | Self::Listed { cells, .. } | Self::Windows { cells, .. }) = self;
+        cast_slice(cells)
+    }
+
+    /// How far a cell is from the start of its line.
+    #[inline(always)]
+    fn place(self, index: usize) -> usize {
+        if let Self::Windows { places, .. } = self { places[index] } else { index }
+    }
 }
 
 /// A cell of an input or an output.
@@ -83,6 +102,8 @@ enum Arrangement {
     Shared,
     Consecutive,
     Scattered,
+    /// Windows, most of which start one cell after the last.
+    InRuns,
 }
 
 /// One input's state during a batch of lines.
@@ -93,6 +114,8 @@ pub struct Reader {
     count: usize,
     starts: Vec<usize>,
     arrangement: Arrangement,
+    /// The lanes whose windows follow each other.
+    runs: Vec<Range<usize>>,
     /// Consecutive lines, transposed a block at a time when they are first needed. Many programs
     /// stop early, and the rest find each block in the cache.
     rows: Vec<u64>,
@@ -101,38 +124,53 @@ pub struct Reader {
 
 impl Reader {
     pub fn new(kind: Type, length: usize) -> Self {
-        let (starts, rows, is_transposed) = Default::default();
+        let (starts, runs, rows, is_transposed) = Default::default();
         let arrangement = Arrangement::Shared;
-        Self { kind, length, count: 0, starts, arrangement, rows, is_transposed }
+        Self { kind, length, count: 0, starts, arrangement, runs, rows, is_transposed }
     }
 
     /// Turns to `count` lines from `first`.
+    #[inline(always)]
     pub fn start(&mut self, input: Input, first: usize, count: usize) {
         self.count = count;
         self.starts.clear();
-        let is_consecutive = match input.lines.map(|all| &all[first..first + count]) {
-            None => {
-                self.starts.push(first * self.length);
-                true
-            }
-            Some(lines) => {
-                self.starts.extend(lines.iter().map(|line| line * self.length));
-                lines.is_sorted_by(|a, b| a + 1 == *b)
-            }
-        };
-        self.arrangement = match is_consecutive {
-            true if count > 1 => Arrangement::Consecutive,
-            _ if self.starts.is_sorted_by(|a, b| a == b) => Arrangement::Shared,
-            _ => Arrangement::Scattered,
-        };
         self.is_transposed.clear();
+        self.arrangement = match input {
+            Input::Lines(_) => {
+                self.starts.push(first * self.length);
+                if count > 1 { Arrangement::Consecutive } else { Arrangement::Shared }
+            }
+            Input::Listed { lines, .. } => {
+                let lines = &lines[first..first + count];
+                self.starts.extend(lines.iter().map(|line| line * self.length));
+                if lines.is_sorted_by(|a, b| a == b) {
+                    Arrangement::Shared
+                } else if lines.is_sorted_by(|a, b| a + 1 == *b) {
+                    Arrangement::Consecutive
+                } else {
+                    Arrangement::Scattered
+                }
+            }
+            Input::Windows { starts, .. } => {
+                self.starts.extend(&starts[first..first + count]);
+                self.runs.clear();
+                let mut lane = 0;
+                while lane < count {
+                    let rest = &self.starts[lane..];
+                    let len = rest.iter().zip(rest[0]..).take_while(|(a, b)| *a == b).count();
+                    self.runs.push(lane..lane + len);
+                    lane += len;
+                }
+                Arrangement::InRuns
+            }
+        };
     }
 
     /// One lane's cell.
     #[inline(always)]
     pub fn cell(&self, input: Input, lane: usize, index: usize) -> u64 {
-        let place = self.start_of(lane) + index;
-        with_cell!(self.kind, C => cast_slice::<_, C>(input.cells)[place].to_word())
+        let place = self.start_of(lane) + input.place(index);
+        with_cell!(self.kind, C => input.cells::<C>()[place].to_word())
     }
 
     #[inline(always)]
@@ -140,7 +178,7 @@ impl Reader {
         match self.arrangement {
             Arrangement::Shared => self.starts[0],
             Arrangement::Consecutive => self.starts[0] + lane * self.length,
-            Arrangement::Scattered => self.starts[lane],
+            Arrangement::Scattered | Arrangement::InRuns => self.starts[lane],
         }
     }
 
@@ -153,18 +191,19 @@ impl Reader {
         (words, to): (&mut Words, Word),
         active: Mask,
     ) {
-        with_cell!(self.kind, C => self.load_as::<C>(cast_slice(input.cells), index, (words, to), active));
+        with_cell!(self.kind, C => self.load_as::<C>(input, index, (words, to), active));
     }
 
     #[inline(always)]
     fn load_as<C: Cell>(
         &mut self,
-        cells: &[C],
+        input: Input,
         index: Operand,
         (words, to): (&mut Words, Word),
         active: Mask,
     ) {
-        let first = self.starts[0];
+        let (cells, first) = (input.cells::<C>(), self.starts[0]);
+        let mut joined;
         let row = match (self.arrangement, index) {
             (Arrangement::Shared, Operand::Shared(index)) => {
                 return words.share(to, cells[first + index as usize].to_word(), active);
@@ -176,9 +215,25 @@ impl Reader {
                     None => self.row(&cells[first..], index as usize),
                 }
             }
+            (Arrangement::InRuns, Operand::Shared(index)) => {
+                let cells = &cells[input.place(index as usize)..];
+                match cells.get(first..first + LANES).filter(|_| self.runs.len() == 1) {
+                    Some(row) => row,
+                    None => {
+                        joined = [C::zeroed(); LANES];
+                        for run in &self.runs {
+                            joined[run.clone()]
+                                .copy_from_slice(&cells[self.starts[run.start]..][..run.len()]);
+                        }
+                        &joined
+                    }
+                }
+            }
             _ => {
                 let mut indices = [0; LANES];
-                active.each_lane(|lane| indices[lane] = words.lane(index, lane) as usize);
+                active.each_lane(|lane| {
+                    indices[lane] = input.place(words.lane(index, lane) as usize)
+                });
                 let row = words.row_to_write(to, active);
                 return active.each_lane(
                     #[inline(always)]

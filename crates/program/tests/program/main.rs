@@ -30,7 +30,10 @@ fn run(
         cells
     }));
     let inputs = aligned.iter().zip(inputs);
-    let inputs = Vec::from_iter(inputs.map(|(cells, it)| Input { cells, lines: it.1.as_deref() }));
+    let inputs = Vec::from_iter(inputs.map(|(cells, it)| match &it.1 {
+        Some(lines) => Input::Listed { cells, lines },
+        None => Input::Lines(cells),
+    }));
     let outputs = program.outputs.iter().zip(&interpreter.lengths()[inputs.len()..]);
     let room =
         outputs.map(|(it, length)| Aligned::<8>::new(lines * length * it.kind.dtype().size()));

@@ -6,7 +6,26 @@ use super::{Draw, program};
 use crate::{Array, DType};
 
 impl Draw<'_> {
+    fn run_on_windows(&mut self) -> Value {
+        let (array, most) = (self.current(), self.rng.usize(1..=3));
+        let dims = self.dims(&array, most);
+        let mut own = Vec::from_iter(0..dims.len());
+        self.rng.shuffle(&mut own);
+        let kind = if array.dtype.size() < 8 && self.rng.bool() { "float32" } else { "float64" };
+        let (mut program, output) =
+            (program(self.rng, &dims, &[(kind, own)]), self.pick(&[0, 1, 2, 3, 3]));
+        program["outputs"][output]["dims"] = json!([]);
+        let rules =
+            ["missing", "zero", "nearest", "mirror_about_cell", "mirror_about_edge", "periodic"];
+        let sizes = Value::from_iter(dims.iter().map(|dim| (dim, self.pick(&[1, 2, 3, 3, 5]))));
+        let edges = Value::from_iter(dims.iter().map(|dim| (dim, self.pick(&rules))));
+        json!({"op": "run", "program": program, "output": output, "sizes": sizes, "edges": edges})
+    }
+
     pub(super) fn run(&mut self) -> Option<Value> {
+        if self.one_in(4) {
+            return Some(self.run_on_windows());
+        }
         let (mut arrays, mut others) = (vec![Some(self.current())], Vec::new());
         for _ in 0..self.rng.u8(..3) {
             let other = self.operand()?;

@@ -14,6 +14,7 @@ use crate::{
     operands::Operand,
     plan::{Branch, Plan},
     step::written,
+    windows::Rule,
 };
 
 #[derive(Deserialize)]
@@ -25,11 +26,13 @@ pub(crate) struct Run {
     others: Vec<Value>,
     #[serde(default)]
     sizes: BTreeMap<String, usize>,
+    #[serde(default)]
+    edges: BTreeMap<String, Rule>,
 }
 
 impl Plan<'_> {
     pub(crate) fn run(&self, run: &Run) -> Result<Branch> {
-        let Run { program, output, others, sizes } = run;
+        let Run { program, output, others, sizes, edges } = run;
         let (inputs, names) = (list(&program["inputs"]), list(&program["dims"]));
         let output = (*output, list(&program["outputs"]).get(*output));
         let (nth, Some(output)) = output else {
@@ -47,6 +50,9 @@ impl Plan<'_> {
         }
         require(inputs.len() == operands.len(), "an operand for each input")?;
         require(branches.iter().any(|it| it.is_stored), "an input must be stored")?;
+        if !edges.is_empty() {
+            return self.run_on_windows(run);
+        }
 
         let mut labels = branches[0].array.clone();
         branches.iter().try_for_each(|it| labels.adopt_coords(&it.array))?;
@@ -90,8 +96,7 @@ impl Plan<'_> {
                 Operand::Array(array) => (array.dtype, &array.dims[..]),
                 _ => (dtype, &[][..]),
             };
-            let is_exact = dtype.common(own) == dtype && (own == dtype || own.size() < 8);
-            require(is_exact, "an input's type must hold its cells")?;
+            require_exact(own, dtype)?;
             let has_all = frame.dims[across.len()..].iter().all(|dim| own_dims.contains(dim));
             require(has_all, "an input must have its core dimensions")?;
             columns.push(operand.converted(&frame, dtype)?);
@@ -108,4 +113,43 @@ impl Plan<'_> {
         let cut = cut.into_iter().filter(|dim| array.dims.contains(dim)).collect();
         Ok(Branch { array, is_stored: true, cut })
     }
+
+    fn run_on_windows(&self, Run { program, output, sizes, edges, .. }: &Run) -> Result<Branch> {
+        let (branch @ Branch { array, .. }, input) = (self.last()?, &program["inputs"][0]);
+        let names = Vec::from_iter(list(&program["dims"]).iter().filter_map(Value::as_str));
+        let own = Vec::from_iter(list(&input["dims"]).iter().map(|dim| names[place(dim)]));
+        let (dtype, declared) = (dtype_of(&input["type"]), &program["outputs"][output]);
+        let is_one = list(&program["inputs"]).len() == 1 && list(&declared["dims"]).is_empty();
+        require(is_one && dtype.is_float() && own.len() == names.len(), "one window of floats")?;
+        require_exact(array.dtype, dtype)?;
+        branch.may_wrap(edges.iter().filter(|it| *it.1 == Rule::Periodic).map(|it| it.0))?;
+        let axes = own.iter().map(|dim| array.axis(dim)).collect::<Result<Vec<_>>>()?;
+        let (rules, mut taps) =
+            (Vec::from_iter(own.iter().map(|&dim| edges[dim])), vec![vec![0; array.dims.len()]]);
+        for (&axis, &dim) in axes.iter().zip(&own) {
+            let (len, earlier) = (sizes[dim] as i64, std::mem::take(&mut taps));
+            for (mut tap, x) in
+                earlier.iter().flat_map(|tap| (0..len).map(move |x| (tap.clone(), x)))
+            {
+                tap[axis] = x - len / 2;
+                taps.push(tap);
+            }
+        }
+        let (floats, sizes) =
+            (array.floats(), Vec::from_iter(names.iter().map(|&dim| sizes[dim] as u64)));
+        let cell = |place| {
+            let window = taps
+                .iter()
+                .map(|at| Number::Float(array.neighbour(&floats, place, (&axes, &rules), at)));
+            Ok(outputs(program, &sizes, vec![window.collect()]).map_err(|_| Error::Unfit)?[*output]
+                .cells[0])
+        };
+        let cells = (0..array.count()).map(cell).collect::<Result<Vec<_>>>()?;
+        Ok(branch.with(array.with_cells(dtype_of(&declared["type"]), &cells)))
+    }
+}
+
+fn require_exact(own: DType, declared: DType) -> Result<()> {
+    let is_exact = declared.common(own) == declared && (own == declared || own.size() < 8);
+    require(is_exact, "an input's type must hold its cells")
 }

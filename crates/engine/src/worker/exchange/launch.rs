@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use halocline_core::{Action, BrickId, DType, Layout, LineKind, Lines, Region, Result, Scan};
+use halocline_core::{Action, BrickId, DType, Layout, Region, Result, Scan};
 use halocline_pass::{Builder, Demand, FinishedScan, Goal, Input, Pass, ScanStart};
 
 use super::{
@@ -77,6 +77,8 @@ impl Exchange {
         let (&last, part) = parts.last_key_value().expect("a pass has an operator");
         let mut builder =
             Builder::new(plan.formula().clone(), plan.layout().clone(), last, &part.cells, goal);
+        let own_account = account.clone();
+        builder.on_pause(Arc::new(move || own_account.note_work(BYTES_A_PAUSE)));
         for (operator, Part { cells, supplied, .. }) in parts.into_iter().rev() {
             let demand = builder.demand(operator, &cells);
             let input = match (&plan.operator(operator).action, supplied) {
@@ -86,11 +88,9 @@ impl Exchange {
                 (Action::Gather(gather), _) => {
                     Input::Table(self.tables.fetch(operator, gather, &demand.cells, account).await?)
                 }
-                (Action::Run(_) | Action::Lines(Lines { kind: LineKind::Run(_), .. }), _) => {
-                    let account = account.clone();
-                    Input::Run(Box::new(move || account.note_work(BYTES_A_PAUSE)))
+                (Action::Map(_) | Action::Run(_) | Action::Lines(_) | Action::Blocks(_), _) => {
+                    Input::Nothing
                 }
-                (Action::Map(_) | Action::Lines(_) | Action::Blocks(_), _) => Input::Nothing,
                 (Action::Scan(scan), Supplied::Carry(carry)) => {
                     let carry = ScanOperator::new(self, operator).fill_in(brick, carry).await?;
                     Input::Scan(launch.scan(operator, *scan, carry, &cells, &demand).await)
