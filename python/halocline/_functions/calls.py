@@ -72,7 +72,8 @@ def call(
         )
         if "out" in named or len(given) - 1 == count:
             return _into(function, given[:count], {"out": given[-1], **named})
-        first = given[0] if given else None
+        # Python's `sum` adds up rows, and so is not NumPy's.
+        first = given[0] if given and function is not sum else None
         if isinstance(first, Record) and name in ("numpy.real", "numpy.imag"):
             return members.attribute(first, name.split(".")[-1])
         if isinstance(first, Record) and (method := vars(first.cls).get(name.split(".")[-1])):
@@ -241,7 +242,8 @@ def _run_here(function: Value, given: Sequence[Value], named: Mapping[str, Value
             "Draw them before the call, and pass them as an argument",
         )
     try:
-        if not (is_pure or isinstance(owner, str)):
+        has_closure = any(isinstance(it, Closure) for it in (*given, *named.values()))
+        if has_closure or not (is_pure or isinstance(owner, str)):
             raise values.Unknown
         known, options = values.known(tuple(given)), values.known(dict(named))
     except values.Unknown:

@@ -58,6 +58,11 @@ class Scope:
     lines: tuple[tuple[str, ...], int] = ((), 0)
     #: Results that are at hand.
     known: dict[object, Any] = field(default_factory=dict)
+    #: The clock when it began.
+    began: int = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.began = self.parted
 
 
 @dataclass

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import ast
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 
 from . import calls, emit, lists, members, merging, operators, ops, sequences, statements, values
@@ -158,6 +158,11 @@ def _call(frame: Frame, node: ast.Call) -> Value:
     function = value(frame, node.func)
     if function is print:
         return None
+    match node:
+        case ast.Call(_, [ast.GeneratorExp() as items, *rest], []) if any(
+            function is it for it in (next, any, all)
+        ):
+            return _searched(frame, function, items, _spread(frame, rest))
     given = _spread(frame, node.args)
     named: dict[str, Value] = {}
     for keyword in node.keywords:
@@ -168,12 +173,40 @@ def _call(frame: Frame, node: ast.Call) -> Value:
     return calls.call(function, given, named)
 
 
+def _searched(frame: Frame, function: Value, node: ast.GeneratorExp, rest: list[Value]) -> Value:
+    """`next`, `any` or `all`. Items after the one that decides it are not worked out."""
+    end = merging.Meeting()
+
+    def take(item: Value) -> None:
+        if function is next:
+            end.leave(values.settled(item))
+        test = operators.truth(item)
+        decides = test if function is any else ops.invert(test)
+        merging.chosen(decides, lambda: end.leave(values.lifted(function is any)), lambda: None)
+
+    with emit.inside(emit.block(end)):
+        with frame.at(node):
+            _generate(frame, node, take)
+        if function is next and not rest:
+            emit.fail(StopIteration)
+        end.leave(values.settled(rest[0]) if rest else values.lifted(function is all))
+    return end.merged()
+
+
 def _comprehension(frame: Frame, node: ast.ListComp | ast.GeneratorExp) -> List:
-    result, inner = lists.made([]), replace(frame, names=dict(frame.names), scope=None)
+    result = lists.made([])
+    _generate(frame, node, lambda item: lists.append(result, item))
+    return result
+
+
+def _generate(
+    frame: Frame, node: ast.ListComp | ast.GeneratorExp, take: Callable[[Value], None]
+) -> None:
+    inner = replace(frame, names=dict(frame.names), scope=None)
 
     def visit(loops: Sequence[ast.comprehension]) -> None:
         if not loops:
-            lists.append(result, value(inner, node.elt))
+            take(value(inner, node.elt))
             return
 
         def passing(tests: Sequence[ast.expr]) -> None:
@@ -191,7 +224,6 @@ def _comprehension(frame: Frame, node: ast.ListComp | ast.GeneratorExp) -> List:
             sequences.visit(source, each)
 
     visit(node.generators)
-    return result
 
 
 def closure(frame: Frame, node: Function, name: str) -> Closure:

@@ -51,6 +51,8 @@ def put(view: View, key: Any, value: Array | Number, name: str) -> None:
     if not picks:
         arrays.fill(view, value)
         return
+    for outer in (it for it in picks.own if isinstance(it, Outer)):
+        outer.refuse("changes one array at indices from all of")
     if isinstance(value, Array):
         arrays.check_fits(value.shape, picks.shape)
         value = arrays.copied(value) if view.buffer in value.sources() else value

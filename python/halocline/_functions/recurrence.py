@@ -58,9 +58,16 @@ def _lasting(
         found = arrays.tried(lambda unknown=unknown: stepped(unknown, Variable("int64")))  # type: ignore[misc]
         if found is None:
             raise emit.Ended
-        types = [reduce(kinds.promoted, it.flags) for it in found]
+        types = [_holding(it) for it in found]
         wider = list(map(kinds.promoted, states, types))
         wider = [it.numpy for it in wider] if wider == states else wider
         if wider == states:
             return [*states, *(it.numpy for it in types[len(states) :])]
         states = wider
+
+
+def _holding(number: Number) -> Kind:
+    """Python's own integers would wrap round in a narrow type that another path gives."""
+    kind = reduce(kinds.promoted, number.flags)
+    is_mixed = kinds.PYTHON_INT in number.flags and not kind.is_python
+    return kinds.INT64 if is_mixed and not kind.is_float else kind

@@ -71,7 +71,8 @@ def items(value: Value) -> Items:
     if (known := listed(value)) is not None:
         return Items(ops.constant("int64", len(known)), lambda place: among(known, place))
     if isinstance(value, Items):
-        if value.is_used:
+        loops = (it for it in emit.writer().scopes if it.is_loop)
+        if value.is_used or any(it.began > value.born for it in loops):
             emit.refuse("an iterator is used twice", "Make it again, or make a list of it")
         value.is_used = True
         return value

@@ -47,12 +47,17 @@ def reshaped(array: Array, shape: Shape) -> Array:
     if view.ndim == 1:
         strides = tuple(ops.multiply(it, view.strides[0]) for it in arrays.c_strides(shape))
         return replace(view, shape=shape, strides=strides)
-    if view.strides != arrays.c_strides(view.shape):
-        # Whether NumPy would copy depends on lengths, so neither array may be changed unseen.
-        copy = arrays.copied(view)
-        emit.make_twins(copy.buffer, view.buffer)
-        view = copy
-    return replace(view, shape=shape, strides=arrays.c_strides(shape))
+    return replace(contiguous(view), shape=shape, strides=arrays.c_strides(shape))
+
+
+def contiguous(view: View) -> View:
+    """With its cells in C order, and no gaps between them."""
+    if view.strides == arrays.c_strides(view.shape):
+        return view
+    # Whether NumPy would copy depends on lengths, so neither array may be changed unseen.
+    copy = arrays.copied(view)
+    emit.make_twins(copy.buffer, view.buffer)
+    return copy
 
 
 def merged(array: Array, count: int, what: str) -> Array:

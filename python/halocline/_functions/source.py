@@ -7,9 +7,11 @@ import ast
 import dis
 import inspect
 import warnings
+from bisect import bisect_left
 from collections.abc import Iterator
-from functools import lru_cache
+from functools import lru_cache, partial
 from types import CodeType
+from typing import Any
 
 from . import emit
 from .liveness import Function
@@ -67,13 +69,20 @@ def _start(node: Function) -> tuple[str, int]:
 @lru_cache(maxsize=1024)
 def _meaning(code: CodeType) -> tuple[object, ...]:
     steps: list[object] = [code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]]
-    for it in dis.get_instructions(code):
+    bytecode: Any = dis.Bytecode(code)
+    kept = [it for it in bytecode if it.opname not in INCIDENTAL]
+    # Indenting a line may change only where jumps go, or what a `try` covers.
+    place = partial(bisect_left, [it.offset for it in kept])
+    steps += [
+        (place(it.start), place(it.end), place(it.target)) for it in bytecode.exception_entries
+    ]
+    for it in kept:
         if isinstance(it.argval, CodeType):
             steps.append(_meaning(it.argval))
-        elif it.opname not in INCIDENTAL:
+        else:
             value = sorted(map(repr, it.argval)) if isinstance(it.argval, frozenset) else it.argval
             name = it.opname.replace("LOAD_METHOD", "LOAD_ATTR")
-            steps.append((name, None if it.opcode in dis.hasjrel else repr(value)))
+            steps.append((name, place(it.argval) if it.opcode in dis.hasjrel else repr(value)))
     return tuple(steps)
 
 

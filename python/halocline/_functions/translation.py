@@ -152,7 +152,8 @@ class _Writing:
             with arrival.resumed():
                 for port, kind, result in zip(outputs, types, results, strict=True):
                     shape = tuple(self._lengths[self._dims[it]] for it in port.dims)
-                    _store(View.whole(kind, shape, port.buffer), result)
+                    target = View.whole(kind, shape, port.buffer)
+                    _store(target, result, may_wrap=call.other_dims is None)
         if unknown := [dim.partition(OF)[0] for dim, size in self._new.items() if size is None]:
             emit.refuse(
                 f"the length of the new dimension {unknown[0]} is not known before the job",
@@ -251,7 +252,7 @@ def _is_nan(atom: Atom) -> bool:
     return isinstance(atom, Constant) and atom.value != atom.value
 
 
-def _store(target: View, result: Array | Number) -> None:
+def _store(target: View, result: Array | Number, may_wrap: bool) -> None:
     """As NumPy's `vectorize` does, it spreads one number over a line, but no shorter array."""
     shape = [it for it in arrays.shape_of(result) if not isinstance(it, Outer)]
     for own, wanted in zip(shape[::-1], (*target.shape[::-1], ONE), strict=False):
@@ -264,4 +265,7 @@ def _store(target: View, result: Array | Number) -> None:
         return
     with arrays.every(target.shape) as index:
         whole = [*[ZERO] * result.ndim, *index][-result.ndim :]
-        target.put(index, result.at(whole).converted(target.kind).atom)
+        cell = result.at(whole)
+        target.put(
+            index, cell.converted(target.kind).atom if may_wrap else cell.stored_as(target.kind)
+        )

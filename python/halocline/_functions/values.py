@@ -70,6 +70,7 @@ class Items:
     length: Atom
     item: Callable[[Atom], Value]
     is_used: bool = False
+    born: int = field(default_factory=lambda: emit.writer().tick())
 
 
 @dataclass(frozen=True)

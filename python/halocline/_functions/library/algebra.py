@@ -304,7 +304,7 @@ class Polynomial:
 
 @version("numpy.poly1d")
 def _poly1d(c_or_r: Any) -> Any:
-    return Polynomial(np.array(c_or_r))
+    return Polynomial(np.asarray(c_or_r))
 
 
 @version("scipy.signal.detrend")

@@ -5,7 +5,7 @@ from typing import Any
 
 import numpy as np
 
-from ..primitives.python import present, refuse, shorten, stop, unrolled
+from ..primitives.python import once, present, refuse, shorten, stop, unrolled
 from ..versions import version
 
 
@@ -16,21 +16,21 @@ def _list(items: Any = ()) -> Any:
 
 @version("builtins.map")
 def _map(function: Any, *sequences: Any) -> Any:
-    return [function(*it) for it in zip(*sequences)]  # noqa: B905
+    return once([function(*it) for it in zip(*sequences)])  # noqa: B905
 
 
 @version("builtins.filter")
 def _filter(function: Any, items: Any) -> Any:
-    return [it for it in items if (it if function is None else function(it))]
+    return once([it for it in items if (it if function is None else function(it))])
 
 
 @version("builtins.next")
 def _next(items: Any, default: Any = ...) -> Any:
-    """Only of a generator that is written in the call, since that arrives as a list."""
-    if not isinstance(items, list):
-        refuse("an iterator that has a name")
-    if len(items):
-        return items[0]
+    """It uses up the iterator. A generator that was handed on arrives as a list, and cannot be."""
+    if isinstance(items, (list, tuple)):
+        refuse("this iterator; use a list and an index")
+    for it in items:
+        return it
     if default is ...:
         raise StopIteration
     return default
@@ -44,25 +44,25 @@ def _groupby(iterable: Any, key: Any = None) -> Any:
     keys = cells if key is None else np.array([key(it) for it in cells])
     starts = np.flatnonzero(np.append(True, keys[1:] != keys[:-1])[: len(cells)])
     ends = np.append(starts[1:], len(cells))
-    return [(keys[start], cells[start:end]) for start, end in zip(starts, ends)]  # noqa: B905
+    return once([(keys[a], cells[a:b]) for a, b in zip(starts, ends)])  # noqa: B905
 
 
 @version("itertools.combinations")
 def _combinations(iterable: Any, r: Any) -> Any:
     items = list(iterable) if r == 2 else refuse("combinations of other than two")
-    return [(items[i], items[j]) for i in range(len(items)) for j in range(i + 1, len(items))]
+    return once([(items[i], items[j]) for i in range(len(items)) for j in range(i + 1, len(items))])
 
 
 @version("itertools.product")
 def _product(first: Any, second: Any, /) -> Any:
     others = list(second)
-    return [(a, b) for a in first for b in others]
+    return once([(a, b) for a in first for b in others])
 
 
 @version("itertools.pairwise")
 def _pairwise(iterable: Any) -> Any:
     items = list(iterable)
-    return [(items[place - 1], items[place]) for place in range(1, len(items))]
+    return once([(items[place - 1], items[place]) for place in range(1, len(items))])
 
 
 @version("functools.reduce")

@@ -157,6 +157,9 @@ class Interpolator:
             raise ValueError("a value is outside the range of interpolation")
         if self.kind == "nearest":
             result = self.y[np.searchsorted(self.x[1:] / 2 + self.x[:-1] / 2, at)]
+        elif self.fills is not None and self.y.dtype == float and self.x.dtype in (float, int):
+            # As in SciPy. At one of the points this gives its value, even beside a NaN.
+            result = np.interp(at, self.x, self.y)
         else:
             high = np.clip(np.searchsorted(self.x, at), 1, len(self.x) - 1)
             slope = (self.y[high] - self.y[high - 1]) / (self.x[high] - self.x[high - 1])
@@ -229,14 +232,24 @@ def _correlate(a: Any, v: Any, mode: Any = "valid") -> Any:
     return _part(a, np.asarray(v)[::-1], mode, (first, max(len(a), len(v))))
 
 
-@version("scipy.signal.convolve", "scipy.signal.fftconvolve")
+@version("scipy.signal.convolve")
 def _signal_convolve(in1: Any, in2: Any, mode: Any = "full", method: Any = "auto") -> Any:
-    return _part(in1, in2, mode, ((len(in2) - 1) // 2, len(in1)))
+    result = _part(in1, in2, mode, ((len(in2) - 1) // 2, len(in1)))
+    # A transform spreads a NaN over all its terms.
+    if method == "fft" and not (np.isfinite(in1).all() and np.isfinite(in2).all()):
+        result[:] = np.nan
+    return result
+
+
+@version("scipy.signal.fftconvolve")
+def _fftconvolve(in1: Any, in2: Any, mode: Any = "full") -> Any:
+    own = floating(np.asarray(in1), np.asarray(in2))
+    return _signal_convolve(own(in1), own(in2), mode, "fft")
 
 
 @version("scipy.signal.correlate")
 def _signal_correlate(in1: Any, in2: Any, mode: Any = "full", method: Any = "auto") -> Any:
-    return _signal_convolve(in1, np.asarray(in2)[::-1], mode)
+    return _signal_convolve(in1, np.asarray(in2)[::-1], mode, method)
 
 
 @version("numpy.unwrap")

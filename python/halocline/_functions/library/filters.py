@@ -137,7 +137,8 @@ def _windows(line: Any, size: Any, mode: Any, cval: Any) -> Any:
 def _moving(work: Any, input: Any, size: Any, axis: Any, mode: Any, cval: Any) -> Any:
     def moved(line: Any) -> Any:
         result = np.zeros(len(line), line.dtype)
-        result[:] = work(_windows(np.float64(line), size, mode, cval))
+        found = work(_windows(np.float64(line), size, mode, cval))
+        result[:] = np.trunc(found) if line.dtype == bool else found
         return result
 
     return along(moved, np.asarray(input), axis)
@@ -195,6 +196,8 @@ def _uniform_filter(input: Any, size: Any = 3, **named: Any) -> Any:
 
 @version("scipy.ndimage.gaussian_filter")
 def _gaussian_filter(input: Any, sigma: Any, **named: Any) -> Any:
+    if sigma <= 1e-15:
+        return np.array(input)
     return _of_one_line(_gaussian_filter1d, input, sigma, **named)
 
 
@@ -279,7 +282,7 @@ def _savgol_filter(
 
 
 def _is_within(values: Any, limits: Any) -> Any:
-    low, high = limits if isinstance(limits, tuple) else (limits, None)
+    low, high = limits if isinstance(limits, (tuple, list)) else (limits, None)
     return (True if low is None else values >= low) & (True if high is None else values <= high)
 
 

@@ -150,7 +150,7 @@ def _fliplr(m: Any) -> Any:
 
 @version("numpy.take", "ndarray.take")
 def _take(a: Any, indices: Any, axis: Any = None) -> Any:
-    return along(lambda line: line[np.asarray(indices)], np.asarray(a), axis)
+    return along(lambda line: line[np.asarray(indices) * 1], np.asarray(a), axis)
 
 
 @version("numpy.take_along_axis")

@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 
 from ..primitives.python import refuse
-from ..primitives.whole import counted, floating
+from ..primitives.whole import counted, diagonal, floating
 from ..versions import version
 
 
@@ -92,9 +92,9 @@ def _eye(N: Any, M: Any = None, k: Any = 0, dtype: Any = float) -> Any:
 @version("numpy.diag")
 def _diag(v: Any) -> Any:
     v = np.asarray(v)
-    places = counted(min(v.shape))
     if v.ndim == 2:
-        return v[places, places]
+        return diagonal(v)
+    places = counted(min(v.shape))
     return np.where(places[:, None] == places, v, v.dtype.type(0))
 
 
@@ -123,8 +123,10 @@ def _tril(m: Any, k: Any = 0) -> Any:
 @version("numpy.meshgrid")
 def _meshgrid(x: Any, y: Any, *, indexing: Any = "xy") -> Any:
     if indexing == "xy":
-        return np.broadcast_arrays(np.ravel(x), np.ravel(y)[:, None])
-    return np.broadcast_arrays(np.ravel(x)[:, None], np.ravel(y))
+        first, second = np.broadcast_arrays(np.ravel(x), np.ravel(y)[:, None])
+    else:
+        first, second = np.broadcast_arrays(np.ravel(x)[:, None], np.ravel(y))
+    return first.copy(), second.copy()
 
 
 @version("numpy.vander")
@@ -207,9 +209,9 @@ def _swapaxes(a: Any, axis1: Any, axis2: Any) -> Any:
     return a if low == high else np.moveaxis(np.moveaxis(a, high, low), low + 1, high)
 
 
-@version("numpy.atleast_1d", "numpy.ascontiguousarray")
-def _atleast_1d(a: Any, dtype: Any = None) -> Any:
-    return np.expand_dims(np.asarray(a, dtype), 0) if np.ndim(a) == 0 else np.asarray(a, dtype)
+@version("numpy.atleast_1d")
+def _atleast_1d(a: Any) -> Any:
+    return np.expand_dims(np.asarray(a), 0) if np.ndim(a) == 0 else np.asarray(a)
 
 
 @version("numpy.atleast_2d")

@@ -89,8 +89,6 @@ def _linregress(
         x, y = _paired(first, second, nan_policy=nan_policy)
         count = len(x)
         xx, xy, yy, x_mean, y_mean = _products(x, y)
-        if count > 1 and x.max() == x.min() and not np.isnan(y_mean):
-            raise ValueError("a regression needs more than one value of x")
         slope, r = xy / xx, np.clip(xy / np.sqrt(xx * yy), -1, 1)
         chance, error = (
             _correlation_chance(r, count, alternative),

@@ -26,6 +26,8 @@ def _length(value: Value) -> Number | Outer:
     if isinstance(value, Items):
         emit.fail(TypeError, "an iterator has no length")
     if isinstance(value, Record) and not hasattr(value.cls, "_fields"):
+        if not hasattr(value.cls, "shape"):
+            values.unusable(value, "a sequence")
         value = next(iter(value.fields.values()))
     if isinstance(value, Array) and isinstance(value.shape[0], Outer):
         return value.shape[0]
@@ -79,6 +81,12 @@ def _reversed(value: Value) -> Value:
     own = sequences.items(value)
     last = ops.subtract(own.length, 1)
     return Items(own.length, lambda place: own.item(ops.subtract(last, place)))
+
+
+@primitive()
+def once(items: Value) -> Value:
+    """An iterator over a list. Python's would be empty the second time, so that is refused."""
+    return sequences.items(items)
 
 
 @primitive("builtins.tuple")

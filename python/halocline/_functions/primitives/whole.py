@@ -121,8 +121,21 @@ def floating(*given: Value) -> Any:
 @primitive("numpy.ravel", "ndarray.ravel")
 def _ravel(a: Value, order: Value = None) -> Array:
     _check_order(order if order != "K" else "F")
-    array = sequences.array(a)
+    array = _contiguous(a)
     return shapes.reshaped(array, (arrays.count(array.shape, "runs along"),))
+
+
+@primitive("numpy.ascontiguousarray")
+def _contiguous(a: Value, dtype: Value = None) -> Value:
+    array = sequences.array(a if dtype is None else _asarray(a, dtype))
+    return shapes.contiguous(array) if isinstance(array, View) else array
+
+
+@primitive()
+def diagonal(matrix: Array) -> View:
+    view = arrays.stored(matrix)
+    length = ops.binary("minimum", *(arrays.inner(it, "runs along") for it in view.shape))
+    return replace(view, shape=(length,), strides=(ops.add(*view.strides),))
 
 
 @primitive("ndarray.reshape")
@@ -228,6 +241,12 @@ def _broadcast_to(array: Value, shape: Value) -> Value:
     arrays.check_fits(arrays.shape_of(found), wanted)
     if not wanted:
         return found
+    if isinstance(found, View):
+        steps = [
+            ops.choose(ops.equal(arrays.extent(length), 1), ZERO, stride)
+            for length, stride in zip(found.shape, found.strides, strict=True)
+        ]
+        return replace(found, shape=wanted, strides=(*[ZERO] * len(wanted), *steps)[-len(wanted) :])
     return Formula(wanted, lambda at: arrays.cell(found, at, wanted), [found], found.kind.numpy)
 
 

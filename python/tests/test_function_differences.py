@@ -1,0 +1,202 @@
+"""Functions that once gave another answer than Python's without a word, and those that still do."""
+
+import json
+import math
+
+import numpy as np
+import pytest
+from scipy import interpolate, ndimage, signal, stats
+
+import halocline
+from functions import assert_as_in_python, run, series
+from halocline._functions.recurrence import along_lines
+from halocline._functions.translation import Call, Input, translate
+from halocline._native import library
+from needs import NEWEST
+
+pytestmark = NEWEST
+STEPS = np.arange(12.0)
+
+
+def finds_the_first_rise(x):
+    try:
+        return next(k for k in range(len(x)) if x[k + 1] > x[k])
+    except (IndexError, StopIteration):
+        return -1
+
+
+def stops_before_a_bad_item(x):
+    try:
+        return any(math.log(it) > -9 for it in x), all(math.sqrt(it) < 0 for it in x)
+    except ValueError:
+        return False, True
+
+
+def scales_under_a_diagonal(x):
+    matrix = np.outer(x, x)
+    first, second = np.diag(matrix), matrix.diagonal(1)
+    matrix /= 2
+    return first, second
+
+
+def changes_what_was_broadcast(x):
+    rows = np.broadcast_to(x, (2, len(x)))
+    grid, _ = np.meshgrid(x, x)
+    grid[0] = x[0] = 99
+    return rows[1], grid[1]
+
+
+def changes_what_objects_hold(x):
+    mask, terms = x > 3, x[:3].copy()
+    masked, polynomial = np.ma.array(x, mask=mask), np.poly1d(terms)
+    mask[:], terms[-1] = False, 5
+    return masked.count(), polynomial(0.0)
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        finds_the_first_rise,
+        stops_before_a_bad_item,
+        scales_under_a_diagonal,
+        changes_what_was_broadcast,
+        changes_what_objects_hold,
+        lambda x: interpolate.interp1d(STEPS, x)(STEPS),
+        lambda x: interpolate.interp1d(STEPS // 2, x, bounds_error=False)(STEPS / 2),
+        lambda x: signal.fftconvolve(x, STEPS[:4], "same"),
+        lambda x: signal.correlate(x, STEPS[:4], method="fft"),
+        lambda x: signal.find_peaks(x, prominence=[1, 6])[0],
+        lambda x: ndimage.gaussian_filter(x, 0),
+        lambda x: ndimage.uniform_filter1d(x > 2, 4),
+        lambda x: np.take(x, x > 2),
+        lambda x: stats.linregress(np.ones(12), x).slope,
+    ],
+)
+def test_these_give_what_python_gives(function):
+    assert_as_in_python(function, series(float), tolerance=100)
+
+
+def takes_two_items(x):
+    items = filter(lambda it: it > 0, x)
+    return next(items, 0.0) - next(items, 0.0)
+
+
+def takes_an_item_each_turn(x):
+    items, total = map(abs, x), 0.0
+    for _ in range(len(x)):
+        total += next(items)
+    return total
+
+
+def zips_once_for_two_loops(x):
+    pairs = zip(x, x, strict=True)
+    return np.sum([np.sum([a * b for a, b in pairs]) for _ in range(len(x))])
+
+
+def changes_a_flat_copy(x):
+    x[::2].ravel()[0] = 99
+    return x[0]
+
+
+def changes_a_contiguous_copy(x):
+    np.ascontiguousarray(x[::2])[0] = 99
+    return x[0]
+
+
+def hands_on_a_lambda(x):
+    try:
+        return np.vectorize(lambda it: it + 1)(x)[0]
+    except TypeError:
+        return -1.0
+
+
+@pytest.mark.parametrize(
+    ("function", "why"),
+    [
+        (takes_two_items, "iterator is used twice"),
+        (takes_an_item_each_turn, "iterator is used twice"),
+        (zips_once_for_two_loops, "iterator is used twice"),
+        (changes_a_flat_copy, "changed through another name"),
+        (changes_a_contiguous_copy, "changed through another name"),
+        (hands_on_a_lambda, "vectorize has no version"),
+        (lambda x: np.sum(sum(np.fft.rfft(x.reshape(3, 4))).real ** 2), "as a sequence"),
+        (lambda x: len(np.poly1d(x[:3])), "as a sequence"),
+    ],
+)
+def test_these_are_refused_with_their_line(function, why):
+    with pytest.raises(halocline.Unsupported, match=rf"line \d+: .*{why}"):
+        run(function, series(float))
+
+
+def test_whole_arrays_may_not_mark_cells_of_one_table():
+    def counts_classes(x):
+        is_seen = np.zeros(20)
+        is_seen[x.astype(int)] = 1
+        return x * is_seen.sum()
+
+    with pytest.raises(halocline.Unsupported, match=r"is_seen.*vectorize=True"):
+        run(counts_classes, STEPS, is_vectorized=False)
+
+
+def test_a_whole_array_does_not_wrap_round_in_its_declared_type():
+    cells = Input("x", np.dtype(float), (), frozenset(["line"]))
+    call = Call(lambda x: (x > 2) * 300, [cells], {}, [()], ["line"], dtypes=[np.int8])
+    program = json.dumps(translate(call).program)
+    with pytest.raises(halocline.Invalid, match="300 does not fit in int8"):
+        library().run_program(program, [], len(STEPS), [STEPS.tobytes()])
+
+
+def test_a_state_of_pythons_integers_does_not_wrap_round():
+    recur = along_lines(lambda count, cell: count + 100 if cell else cell, 1)
+    (found,) = run(lambda x: recur(0, x)[0], np.int8([[1, 1, 1, 0]]), outputs=[("n",)])
+    assert found.tolist() == [[100, 200, 300, 0]]
+
+
+def test_a_file_in_which_only_an_indent_changed_is_refused(tmp_path):
+    path, names = tmp_path / "edited.py", {}
+    form = "def edited(x):\n if x > 2:\n  x += 1\n {}x *= 2\n return x\n"
+    path.write_text(form.format(" "))
+    exec(compile(form.format(""), path, "exec"), names)
+    with pytest.raises(halocline.Unsupported, match="has changed since it was defined"):
+        run(names["edited"], np.ones(2))
+
+
+def shares_an_array_of_no_dimensions(x):
+    total = other = np.zeros(())
+    total += x[0]
+    return other
+
+
+def uses_a_zip_of_tuples_twice(x):
+    pairs = zip((1, 2), (x[0], x[1]), strict=True)
+    return len(list(pairs)) + len(list(pairs))
+
+
+def stops_early_in_a_map(x):
+    try:
+        return next(map(math.sqrt, x))
+    except ValueError:
+        return -1.0
+
+
+def prints_what_it_pops(x):
+    items = [x[0], x[1]]
+    print(items.pop())
+    return items[-1]
+
+
+@pytest.mark.xfail(reason="the README's known issues", strict=True, raises=AssertionError)
+@pytest.mark.parametrize(
+    "function",
+    [
+        shares_an_array_of_no_dimensions,
+        uses_a_zip_of_tuples_twice,
+        stops_early_in_a_map,
+        prints_what_it_pops,
+        lambda x: np.ma.filled(np.ma.masked_invalid(x).mean(), -1.0),
+        lambda x: np.ma.masked_invalid(x).mean() is np.ma.masked,
+        lambda x: (x > 2).astype("uint8").sum() - 13 < 0,
+    ],
+)
+def test_open_differences(function):
+    assert_as_in_python(function, series(float), tolerance=100, checks_types=False)
