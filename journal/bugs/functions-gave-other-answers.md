@@ -13,6 +13,7 @@
 | Gave a local lambda to `np.vectorize` or `np.fromfunction` inside `try` | The handler's result | NumPy was handed the translator's own object, and its error was taken for the function's | Refused |
 | Was a step of `recur` that gave a Python integer on one path, and an `int8` cell on another | 100, -56, 44 | The state took the narrow type | The state is `int64` |
 | Without `vectorize`, gave 300 with `output_dtypes=[np.int8]` | 44 | The result was cast, where xarray leaves it | The line fails |
+| Changed an array that was passed as two arguments | The old cells under the other name | Each input has its own copy | Refused |
 | Called `interp1d` at a point beside a NaN, or with repeated points | NaN, or the other point's value | SciPy hands that case to `np.interp` | The same |
 | Called `fftconvolve` on a NaN | Numbers away from the NaN | It is a direct convolution here | All NaN |
 | Called `gaussian_filter` with a width of 0, `uniform_filter1d` or `np.take` with truth values, or `find_peaks` with a list of two limits | NaN, other cells, or an error | Each case was overlooked | As in the library |
@@ -21,4 +22,4 @@
 
 **A wrong turn.** The first lazy `any` wrote a branch even where its test was a constant. Its result was then no constant, and the library refused a sound call of `percentileofscore`. The library's tests showed it.
 
-**Tests.** `test_function_differences.py`. Each case failed on the earlier translator. The comparison of what a `try` covers, in an edited file, has no test of its own.
+**Tests.** `test_function_differences.py`, and one in `test_function_jobs.py`. Each case failed on the earlier translator. The comparison of what a `try` covers, in an edited file, has no test of its own.

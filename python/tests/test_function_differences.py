@@ -5,7 +5,7 @@ import math
 
 import numpy as np
 import pytest
-from scipy import interpolate, ndimage, signal, stats
+from scipy import interpolate, ndimage, signal, special, stats
 
 import halocline
 from functions import assert_as_in_python, run, series
@@ -196,6 +196,12 @@ def prints_what_it_pops(x):
         lambda x: np.ma.filled(np.ma.masked_invalid(x).mean(), -1.0),
         lambda x: np.ma.masked_invalid(x).mean() is np.ma.masked,
         lambda x: (x > 2).astype("uint8").sum() - 13 < 0,
+        lambda x: special.beta(-1.0, 2.5 + 0 * x[0]),
+        lambda x: special.digamma(-0.0 * abs(x[0])),
+        lambda x: stats.entropy(x - x[0] + x.mean()),
+        lambda x: np.nanstd((x > 2).astype(int), ddof=12),
+        lambda x: stats.spearmanr(np.where(x > 5, np.inf, x), STEPS, nan_policy="omit")[0],
+        lambda x: np.poly1d([0, x[0], 1]).coeffs[0],
     ],
 )
 def test_open_differences(function):

@@ -280,3 +280,12 @@ def test_the_manuals_other_examples_run(stored, tmp_path):
     names = {"halocline": halocline, "np": np, "temp": stored[0], "rain": stored[1]}
     exec(compile(code, path, "exec"), names)
     assert names["runoff"].min().item() == 0 < names["soil"].max().item() <= 150
+
+
+def test_an_array_that_is_passed_twice_may_not_be_changed(stored):
+    def raises_first(first, second):
+        first += 1
+        return first + second
+
+    with pytest.raises(halocline.Unsupported, match="argument 1, which is passed twice"):
+        halocline.apply_ufunc(raises_first, stored[0], stored[0])

@@ -100,7 +100,8 @@ def planned(
             )
         names = {dim: own_name(dim, name) for dim in cores[place]}
         own = frozenset(array.dims).difference(names)
-        arguments[place] = Input(name, array.dtype, tuple(names.values()), own)
+        is_repeated = sum(it is array for it in labelled.values()) > 1
+        arguments[place] = Input(name, array.dtype, tuple(names.values()), own, is_repeated)
         operands.append(_operand(array.astype("int64") if is_time else array, names, first))
         if not (isinstance(array, Plan) and array._step.is_latest):
             sizes |= {new: array.sizes[old] for old, new in names.items()}

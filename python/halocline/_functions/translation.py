@@ -34,6 +34,8 @@ class Input:
     core_dims: tuple[str, ...]
     #: Which of the call's other dimensions it has.
     other_dims: frozenset[str] = frozenset()
+    #: Whether another argument is the same array.
+    is_repeated: bool = False
 
 
 @dataclass(frozen=True)
@@ -194,6 +196,8 @@ class _Writing:
             return view
         if given.other_dims != frozenset(self._call.other_dims or given.other_dims):
             emit.refuse(f"it changes {given.name}, which several lines share", "Change a .copy()")
+        if given.is_repeated:
+            emit.refuse(f"it changes {given.name}, which is passed twice", "Change a .copy()")
         return arrays.copied(view)
 
     def _results(self, returned: Value) -> Sequence[Value]:
