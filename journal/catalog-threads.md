@@ -18,3 +18,5 @@ Its calls to the disk have a pool of their own, since the shared one is first in
 The transport's test stops one runtime altogether, and the catalog's calls are still answered. The pool's test fills the shared pool, and the catalog's write still runs.
 
 **What remains.** The kernel must still give the thread a core. With hundreds of nodes on one machine, or a host that takes the cores away, a leader can change as before.
+
+The lifted cap was not timed. It binds only above eight cores a node, and no quiet machine of that size was free.

@@ -40,3 +40,15 @@ It goes ahead only once nothing has come free for 250 ms, which is when its own 
 - Writing the order down showed an old circle. An import's reader held buffers and waited for a witness's inputs, whose holders could wait for buffers. Checking an import is now a use of its own, after buffers. No hang had been seen.
 - The median of one line of 16,777,216 cells took 719 MiB with a limit of 128. It is now refused below 473 MiB, and took 447 with 512.
 - The price of refusing: a histogram of 1,000 bins needs 88 MiB by its estimate, and used to run with `--memory 64MiB`.
+
+## Resident memory
+
+Five nodes ran sixty jobs of every kind at once, on awkward shapes. These are the largest peaks in MiB, in single runs. The new build was unoptimised and has more code, so the two rows cannot be compared closely.
+
+| `--memory`, and threads | 64, 2 | 128, 4 | 256, 8 |
+|---|---|---|---|
+| 7232c914 | 194 | 232 | 321 |
+| With the ledger | 196 | 241 | 345 |
+
+So in this mix the ledger lowered no peak, and at 128 MiB or less both builds pass the limit and the program's 100 MiB. What holds the rest was not traced. Count allocations by use next, and look first at the allocator's heaps for each thread.
+`read_early` and `taken_early` are still plain budgets outside the ledger, of 3 parts in all, until the one supply deletes them.
