@@ -27,7 +27,9 @@ def message_share(node: Cluster, work: Callable[[], object], times: int = 1) -> 
     process = Path(f"/proc/{node.file['nodes'][0]['pid']}")
     # Later threads of this name are for blocking work.
     thread = next(
-        it for it in (process / "task").iterdir() if (it / "comm").read_text().startswith("tokio")
+        it
+        for it in (process / "task").iterdir()
+        if (it / "comm").read_text().startswith("messages")
     )
 
     def ticks(task: Path) -> int:
