@@ -8,7 +8,7 @@ The method was to read the translator, and write a function for each doubt. Abou
 The 190 of them that call the libraries were run on `float64`, `float32` and `int16`. About thirty calls were compared with `xarray.apply_ufunc` or a plain loop, on a cluster of five processes.
 The finds about tables of classes, edited files, generators, iterators, `ravel`, `np.diag`, declared types, repeated arguments and `recur` were each seen on that cluster. The others were seen only in the interpreter.
 
-[The bug's file](bugs/functions-gave-other-answers.md) lists what was fixed, and the README's known issues list what was not. There were three patterns:
+[The bug's file](bugs/functions-gave-other-answers.md) lists them, with their fixes. There were three patterns:
 
 - **What Python does lazily, the translator did at once.** That is harmless until `except` catches the extra error, or an iterator is used again.
 - **A version copied where NumPy shares, or shared where it copies.** The rule about twins is sound, but each version has to use it. No test asks of every version whether its result shares cells with its argument, and one would be worth writing.

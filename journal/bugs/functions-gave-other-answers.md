@@ -19,7 +19,20 @@
 | Called `gaussian_filter` with a width of 0, `uniform_filter1d` or `np.take` with truth values, or `find_peaks` with a list of two limits | NaN, other cells, or an error | Each case was overlooked | As in the library |
 | Called `linregress` with one value of x | An error, or its handler's result | It followed an older SciPy than the tests' | NaN |
 | Called Python's `sum` on a complex or masked array, or `len` on a polynomial | NumPy's total, or the number of terms | Methods stood in by name, and a length was that of the first field | Refused |
+| Asked whether the mean of a masked array with no cells was masked, or filled it | That it was not | NaN stands for `masked` | That line fails |
+| Subtracted from a sum of unsigned integers | A negative number | The sum was `int64` | It is `uint64`, and a line that would wrap fails |
+| Stopped early in a `map`, or gave `math.sqrt` as a `key` | The handler's result, or NaN | All items were worked out first, and under the library's rules, which raise no errors | `map` is lazy, and the caller's rules hold |
+| Stopped early in a `filter`, or in a generator inside `zip`, within `try` | The handler's result | All items are worked out first | A line that meets an error there fails |
+| Used a `zip`, `enumerate` or `reversed` of tuples twice | The items again | It was a tuple | Refused |
+| Had `print(items.pop())` | The list unchanged | The arguments were skipped | They are worked out |
+| Changed an array of no dimensions under one of two names | The old value under the other | A number stands for it | Refused |
+| Called `beta`, `betaln` or `digamma` at a pole, `entropy` of negative numbers, `nanstd` of too few integers, `spearmanr` with NaNs and infinities, or `poly1d` with leading zeros | NaN or another number | Each case was overlooked | As in the library |
+
+**Why some lines fail, and are not refused at the call.** Sums of unsigned integers and tests for `masked` are right on nearly all lines, so a refusal would stop sound functions.
+
+**What is not covered.** `masked` is still NaN in arithmetic, conditions and `np.isnan`. A generator that is handed to the user's own function is still worked out at once. The manual states both.
+An array of no dimensions is known as one only if `np.array`, `np.asarray`, `np.zeros` or the like made it.
 
 **A wrong turn.** The first lazy `any` wrote a branch even where its test was a constant. Its result was then no constant, and the library refused a sound call of `percentileofscore`. The library's tests showed it.
 
-**Tests.** `test_function_differences.py`, and one in `test_function_jobs.py`. Each case failed on the earlier translator. The comparison of what a `try` covers, in an edited file, has no test of its own.
+**Tests.** `test_function_differences.py`, and one in `test_function_jobs.py`. Each case that the check found failed on the earlier translator. The comparison of what a `try` covers, in an edited file, has no test of its own.

@@ -1,4 +1,4 @@
-"""Functions that once gave another answer than Python's without a word, and those that still do."""
+"""Functions that once gave another answer than Python's without a word."""
 
 import json
 import math
@@ -185,24 +185,112 @@ def prints_what_it_pops(x):
     return items[-1]
 
 
-@pytest.mark.xfail(reason="the README's known issues", strict=True, raises=AssertionError)
+def changes_its_own_array_of_no_dimensions(x):
+    total = np.asarray(x[0])
+    first = total.copy()
+    for it in x:
+        total += it
+    return total, first
+
+
+def prints_what_cannot_run(x):
+    print(f"{x[0]:.2f}", x.tobytes(), dict.fromkeys(x, 1), sep=" ")
+    return x[0]
+
+
+def maps_before_it_tries(x):
+    roots = map(math.sqrt, x)
+    try:
+        return max(roots)
+    except ValueError:
+        return -1.0
+
+
+def counts_its_cells_first(x):
+    cells = np.ma.masked_invalid(x)
+    return np.ma.filled(cells.mean(), -1.0) if cells.count() else -1.0
+
+
+WHOLES = np.arange(-4.0, 4.0, 0.5)
+
+
 @pytest.mark.parametrize(
     "function",
     [
-        shares_an_array_of_no_dimensions,
-        uses_a_zip_of_tuples_twice,
         stops_early_in_a_map,
+        maps_before_it_tries,
         prints_what_it_pops,
-        lambda x: np.ma.filled(np.ma.masked_invalid(x).mean(), -1.0),
-        lambda x: np.ma.masked_invalid(x).mean() is np.ma.masked,
-        lambda x: (x > 2).astype("uint8").sum() - 13 < 0,
-        lambda x: special.beta(-1.0, 2.5 + 0 * x[0]),
+        prints_what_cannot_run,
+        changes_its_own_array_of_no_dimensions,
+        counts_its_cells_first,
+        lambda x: max(x, key=math.sqrt),
+        lambda x: [len(a) * k for k, (a, _) in enumerate(zip((x, x[1:]), "ab", strict=True))],
+        lambda x: sum(map(np.sum, (x, x.reshape(3, 4), 2))),
+        lambda x: int((x > 2).astype("uint8").sum()) - 13,
+        lambda x: np.diff((x > 2).astype("uint8").cumsum()) / (x > 2).astype("uint16").sum(),
+        lambda x: special.beta(WHOLES[:, None], WHOLES + (x[0] > 99)),
+        lambda x: special.betaln(WHOLES[:, None], WHOLES + (x[0] > 99)),
         lambda x: special.digamma(-0.0 * abs(x[0])),
         lambda x: stats.entropy(x - x[0] + x.mean()),
+        lambda x: (stats.entropy(STEPS, x), stats.entropy(x, STEPS + 1)),
         lambda x: np.nanstd((x > 2).astype(int), ddof=12),
         lambda x: stats.spearmanr(np.where(x > 5, np.inf, x), STEPS, nan_policy="omit")[0],
         lambda x: np.poly1d([0, x[0], 1]).coeffs[0],
+        lambda x: np.poly1d([0, 0, x[0]]).deriv()(2.0),
     ],
 )
-def test_open_differences(function):
+def test_these_give_pythons_values(function):
     assert_as_in_python(function, series(float), tolerance=100, checks_types=False)
+
+
+def adds_to_its_argument(x):
+    def add(total):
+        for it in x:
+            total += it
+
+    add(total := np.zeros(()))
+    return total
+
+
+@pytest.mark.parametrize(
+    ("function", "why"),
+    [
+        (shares_an_array_of_no_dimensions, "has another name"),
+        (adds_to_its_argument, "has another name"),
+        (uses_a_zip_of_tuples_twice, "iterator is used twice"),
+    ],
+)
+def test_what_python_would_share_is_refused(function, why):
+    with pytest.raises(halocline.Unsupported, match=rf"line \d+: .*{why}"):
+        run(function, series(float))
+
+
+def stops_early_in_a_filter(x):
+    try:
+        return next(filter(math.sqrt, x))
+    except ValueError:
+        return -1.0
+
+
+def stops_early_in_a_generator(x):
+    try:
+        return next(enumerate(math.sqrt(it) for it in x))[1]
+    except ValueError:
+        return -1.0
+
+
+@pytest.mark.parametrize(
+    ("function", "remedy"),
+    [
+        (stops_early_in_a_filter, "write a for loop"),
+        (stops_early_in_a_generator, "write a for loop"),
+        (lambda x: np.ma.filled(np.ma.masked_invalid(x).mean(), -1.0), "count"),
+        (lambda x: np.ma.is_masked(np.ma.masked_invalid(x).max()), "count"),
+        (lambda x: np.ma.masked_invalid(x).mean() is np.ma.masked, "count"),
+        (lambda x: (x > 2).astype("uint8").sum() - 12 < 0, "use int"),
+    ],
+)
+def test_only_a_line_that_would_differ_fails(function, remedy):
+    assert_as_in_python(function, STEPS[None] + 3, tolerance=100)
+    with pytest.raises(halocline.Invalid, match=rf"line \d+: .*{remedy}"):
+        run(function, series(float))

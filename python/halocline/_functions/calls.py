@@ -9,7 +9,7 @@ import inspect
 import re
 import sys
 from collections.abc import Mapping, Sequence
-from types import FunctionType, MethodType, ModuleType
+from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType
 
 import numpy as np
 
@@ -99,6 +99,19 @@ def call(
     return _run_here(function, given, named)
 
 
+def _handed_on(value: Value) -> Value:
+    """A function such as `math.sqrt` raises its errors even where the library calls it."""
+    rules = emit.rules()
+    if rules.is_library or not isinstance(value, BuiltinFunctionType):
+        return value
+
+    def work(*given: Value, **named: Value) -> Value:
+        with emit.at(dataclasses.replace(emit.writer().position, rules=rules)):
+            return call(value, given, named)
+
+    return Primitive(work)
+
+
 def _into(function: Value, given: Sequence[Value], named: dict[str, Value]) -> Value:
     """One of NumPy's functions with `out`, and perhaps with `where`."""
     target = named.pop("out")
@@ -159,7 +172,10 @@ def inline(closure: Closure, given: Sequence[Value], named: Mapping[str, Value])
     caller = emit.writer().position
     if len(caller.site) > DEEPEST_CALL:
         emit.refuse("a function may not call itself", "Write it as a loop")
-    if not closure.rules.is_library:
+    if closure.rules.is_library:
+        given = [_handed_on(it) for it in given]
+        named = {name: _handed_on(it) for name, it in named.items()}
+    else:
         given = values.settled(tuple(given))
         named = {name: values.settled(it) for name, it in named.items()}
     names = _bound(closure, given, named)

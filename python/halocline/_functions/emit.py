@@ -224,6 +224,22 @@ def stop(*message: Part) -> NoReturn:
     raise Ended
 
 
+@contextmanager
+def ahead() -> Iterator[None]:
+    """For work that Python may never reach, so that no `except` around it may catch its errors."""
+
+    def catch(error: type[BaseException]) -> None:
+        stop(f"an iterator's item raises {error.__name__}; to catch that, write a for loop")
+
+    handlers = writer().handlers
+    count = len(handlers)
+    handlers += [catch] * bool(count)
+    try:
+        yield
+    finally:
+        del handlers[count:]
+
+
 def fail_if(test: Atom, error: type[BaseException], *message: Part) -> None:
     if test == TRUE:
         fail(error, *message)

@@ -4,9 +4,23 @@ from __future__ import annotations
 
 import ast
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import nullcontext
 from dataclasses import replace
 
-from . import calls, emit, lists, members, merging, operators, ops, sequences, statements, values
+from ..errors import Unsupported
+from . import (
+    calls,
+    dimensionless,
+    emit,
+    lists,
+    members,
+    merging,
+    operators,
+    ops,
+    sequences,
+    statements,
+    values,
+)
 from .code import FALSE, TRUE, Atom
 from .frames import Closure, Frame
 from .liveness import Function
@@ -18,6 +32,7 @@ REMEDIES = {
     ast.GeneratorExp: "Use a list comprehension",
     ast.Yield: "Return a list",
 }
+CHANGING_METHODS = ("pop", "append", "extend", "insert", "clear", "reverse", "sort", "fill")
 
 
 def value(frame: Frame, node: ast.expr) -> Value:
@@ -157,20 +172,42 @@ def _spread(frame: Frame, nodes: Sequence[ast.expr]) -> list[Value]:
 def _call(frame: Frame, node: ast.Call) -> Value:
     function = value(frame, node.func)
     if function is print:
+        for argument in (*node.args, *(it.value for it in node.keywords)):
+            _printed(frame, argument)
         return None
     match node:
         case ast.Call(_, [ast.GeneratorExp() as items, *rest], []) if any(
             function is it for it in (next, any, all)
         ):
             return _searched(frame, function, items, _spread(frame, rest))
-    given = _spread(frame, node.args)
+    is_lazy = any(function is it for it in (zip, enumerate, map, filter))
+    has_generator = any(isinstance(it, ast.GeneratorExp) for it in node.args)
+    with emit.ahead() if is_lazy and has_generator else nullcontext():
+        given = _spread(frame, node.args)
     named: dict[str, Value] = {}
     for keyword in node.keywords:
         found = value(frame, keyword.value)
         if not keyword.arg and not isinstance(found, Mapping):
             values.unusable(found, "keyword arguments")
         named |= {keyword.arg: found} if keyword.arg else dict(found)
-    return calls.call(function, given, named)
+    result = calls.call(function, given, named)
+    return result if emit.rules().is_library else dimensionless.marked(function, given, result)
+
+
+def _printed(frame: Frame, node: ast.expr) -> None:
+    """Works out an argument for its effects. One that cannot run is left out, if it has none."""
+    own = emit.writer()
+    site = (*own.position.site, node, "left out")
+    if site in own.hints:
+        return
+    try:
+        _spread(frame, [node])
+    except Unsupported:
+        for it in ast.walk(node):
+            if isinstance(it, ast.NamedExpr) or getattr(it, "attr", None) in CHANGING_METHODS:
+                raise
+        own.hints[site] = True
+        raise emit.Restart from None
 
 
 def _searched(frame: Frame, function: Value, node: ast.GeneratorExp, rest: list[Value]) -> Value:

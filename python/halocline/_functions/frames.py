@@ -43,6 +43,7 @@ class Frame:
     is_mixed: bool = False
     #: That of the present statement. Only there may an expression assign a name.
     scope: emit.Scope | None = None
+    born: int = field(default_factory=lambda: emit.writer().tick())
 
     def at(self, node: ast.AST) -> AbstractContextManager[None]:
         site, rules = (*self.caller.site, node), self.closure.rules

@@ -53,6 +53,8 @@ class Kind:
 BOOL, INT64, FLOAT32, FLOAT64 = Kind("bool"), Kind("int64"), Kind("float32"), Kind("float64")
 PYTHON_BOOL, PYTHON_INT = Kind("bool", True), Kind("int64", True)
 PYTHON_FLOAT = Kind("float64", True)
+#: What unsigned integers add up to. An `int64` holds it, so a line fails if one reaches 2⁶³.
+UINT64 = Kind("uint64")
 
 
 def of_dtype(dtype: Any) -> Kind:
@@ -102,5 +104,5 @@ def common(kinds: Iterable[Kind], is_ufunc: bool) -> Kind:
     floats = [it for it in listed if it.is_float]
     if is_ufunc:
         return widest(floats or listed)
-    kind = widest(listed)
+    kind = widest(INT64 if it == UINT64 else it for it in listed)
     return INT64 if kind.rank == 1 else kind

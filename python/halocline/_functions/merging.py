@@ -10,7 +10,7 @@ from __future__ import annotations
 import itertools
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NoReturn
 
 import numpy as np
@@ -126,7 +126,7 @@ class Meeting:
         if conflicts := [it for it in given if isinstance(it, Conflict)]:
             return conflicts[0]
         if all(isinstance(it, Number) for it in given):
-            return self._number(given, is_new)
+            return replace(self._number(given, is_new), array=max(it.array for it in given))
         if all(isinstance(it, View) and it.ndim == first.ndim for it in given):
             return self._view(given, is_new)
         if all(isinstance(it, List) for it in given):
@@ -297,7 +297,7 @@ class Head(Meeting):
         start = Arrival.here(self, entry)
         self._began, place = own.tick(), emit.gap()
         head = tuple(
-            Number(self._variable(it.atom.type), it.flags) if isinstance(it, Number) and may else it
+            replace(it, atom=self._variable(it.atom.type)) if isinstance(it, Number) and may else it
             for it, may in zip(entry, assigned, strict=True)
         )
         for _ in range(MOST_PASSES):

@@ -11,14 +11,14 @@ from __future__ import annotations
 import itertools
 import operator
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
 
 from . import emit, kinds, ops
 from .code import FALSE, TRUE, Atom, Constant
-from .kinds import BOOL, FLOAT64, INT64, PYTHON_BOOL, PYTHON_FLOAT, PYTHON_INT, Kind
+from .kinds import BOOL, FLOAT64, INT64, PYTHON_BOOL, PYTHON_FLOAT, PYTHON_INT, UINT64, Kind
 
 BITWISE = ("and", "or", "xor")
 SHIFTS = ("left_shift", "right_shift")
@@ -32,6 +32,8 @@ class Number:
     atom: Atom
     #: For each kind that it may have: whether it has.
     flags: dict[Kind, Atom]
+    #: If it may stand for an array of no dimensions: the clock when that was made.
+    array: int = field(default=0, compare=False)
 
     @classmethod
     def of(cls, atom: Atom, kind: Kind) -> Number:
@@ -66,7 +68,7 @@ class Number:
         """As by `astype`."""
         if self.flags.keys() <= {kind, kind.numpy}:
             return Number.of(self.atom, kind)
-        return Number.of(ops.wrap(kind.name, ops.cast(kind.type, self.atom)), kind)
+        return _wrapped(kind, TRUE, ops.cast(kind.type, self.atom))
 
     def stored_as(self, kind: Kind) -> Atom:
         """As by assigning it to a cell, which fails if it does not fit."""
@@ -82,6 +84,14 @@ class Number:
         is_float = self.has(lambda it: it.is_float)
         emit.fail_if(is_float, TypeError, "the float ", self.atom, " is no index or length")
         return ops.cast("int64", self.atom)
+
+
+def _wrapped(kind: Kind, test: Atom, atom: Atom) -> Number:
+    """A result as this kind holds it. The test tells whether it has this kind."""
+    if kind == UINT64:
+        with emit.when(ops.both(test, ops.less(atom, 0))):
+            emit.stop("a uint64, such as a sum of unsigned integers, wraps round; use int() first")
+    return Number.of(ops.wrap(kind.name, atom), kind)
 
 
 def integer(atom: Atom) -> Number:
@@ -176,7 +186,7 @@ def binary(name: str, left: Number, right: Number, is_ufunc: bool = False) -> Nu
             return _power(kind, test, FALSE if rules.is_numba else checked, a, b, is_ufunc)
         if kind == PYTHON_INT and checked != FALSE:
             return integer(_unbounded(name, checked, a, b))
-        return Number.of(ops.wrap(kind.name, ops.binary(name, a, b)), kind)
+        return _wrapped(kind, test, ops.binary(name, a, b))
 
     return by_kind((left, right), working, work)
 
@@ -212,7 +222,7 @@ def _power(kind: Kind, test: Atom, checked: Atom, a: Atom, b: Atom, is_ufunc: bo
     whole = ops.wrap(kind.name, ops.binary("power", a, ops.binary("maximum", b, 0)))
     if not kind.is_python:
         emit.fail_if(is_negative, ValueError, "an integer has a negative integer power")
-        return Number.of(whole, kind)
+        return _wrapped(kind, test, whole) if kind == UINT64 else Number.of(whole, kind)
     real = _float_power(checked, ops.cast("float64", a), ops.cast("float64", b), is_ufunc)
     # Where the result may be a float, a float holds it.
     limit = 2.0**63 if is_negative == FALSE else 2.0**53
@@ -259,7 +269,7 @@ def unary(name: str, number: Number, is_ufunc: bool = False) -> Number:
         if is_refused and kind.rank != 1:
             emit.fail_if(test, TypeError, f"{name} does not take {kind.name}")
         elif name != "positive" and (name, kind) != ("abs", BOOL):
-            return Number.of(ops.wrap(kind.name, ops.unary(name, atoms[0])), kind)
+            return _wrapped(kind, test, ops.unary(name, atoms[0]))
         return Number.of(atoms[0], kind)
 
     return by_kind([number], working, work)

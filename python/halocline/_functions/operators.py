@@ -37,6 +37,8 @@ BINARY: dict[type, tuple[str, str]] = {
     ast.GtE: ("greater_equal", "ge"),
 }
 UNARY = {ast.USub: "negative", ast.UAdd: "positive", ast.Invert: "invert"}
+#: The hint that a function may reduce a masked array with no cells left.
+MAKES_MASKED = ("makes masked",)
 
 
 def _is_numpy(value: Value) -> bool:
@@ -178,8 +180,19 @@ def _equal(left: Value, right: Value) -> Atom | None:
     return TRUE if a == b else FALSE
 
 
+def is_masked(value: Value) -> Atom:
+    """Whether it is NumPy's `masked`. A line fails on a NaN that could stand for that."""
+    value = value.value if isinstance(value, Maybe) else value
+    if isinstance(value, Number) and MAKES_MASKED in emit.writer().hints:
+        with emit.when(numbers.tested("isnan", value)):
+            emit.stop("NaN stands for np.ma.masked on the cluster; test the array's count() first")
+    return FALSE
+
+
 def _identical(left: Value, right: Value) -> Atom:
     for one, other in ((left, right), (right, left)):
+        if one is np.ma.masked and other is not one:
+            return is_masked(other)
         if one is None:
             return other.is_none if isinstance(other, Maybe) else TRUE if other is None else FALSE
     for one, other in ((left, right), (right, left)):

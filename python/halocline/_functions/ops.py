@@ -137,7 +137,7 @@ def cast(type: Type, x: Atom) -> Atom:
 
 def wrap(dtype: str, x: Atom) -> Atom:
     """The low bits of an integer, as a narrower one has them."""
-    if x.type != "int64" or dtype == "int64":
+    if x.type != "int64" or dtype in ("int64", "uint64"):
         return x
     if isinstance(x, Constant):
         return constant("int64", np.int64(x.value).astype(dtype))

@@ -2,7 +2,8 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -53,8 +54,18 @@ def unrolled(value: Value) -> Sequence[Value] | None:
         value.is_taken = True
     if own.hints.get((*own.position.site, "unrolled")):
         return unpacked(value)
-    known = listed(value)
-    return None if known and len(known) > FEW_ITEMS and are_numbers(known) else known
+    known = value.known if isinstance(value, Items) else listed(value)
+    if known is None or (len(known) > FEW_ITEMS and are_numbers(known)):
+        return None
+    return unpacked(value)
+
+
+def iterator(known: Iterable[Value]) -> Value:
+    """One over items that are known one by one. The library uses none twice."""
+    found = tuple(known)
+    if emit.rules().is_library:
+        return found
+    return replace(items(found := values.settled(found)), known=found)
 
 
 def offer_to_unroll(length: Atom) -> None:

@@ -6,7 +6,18 @@ import ast
 import importlib
 from collections.abc import Sequence
 
-from . import emit, expressions, liveness, loops, members, operators, ops, sequences, values
+from . import (
+    dimensionless,
+    emit,
+    expressions,
+    liveness,
+    loops,
+    members,
+    operators,
+    ops,
+    sequences,
+    values,
+)
 from .arrays import View
 from .code import FALSE, TRUE, Part
 from .frames import Frame
@@ -46,8 +57,9 @@ def _statement(frame: Frame, node: ast.stmt) -> None:
         case ast.AnnAssign(target, _, ast.expr() as value):
             assign(frame, target, expressions.value(frame, value))
         case ast.AugAssign(ast.Name(name), op, value):
-            result = operators.in_place(op, frame.find(name), expressions.value(frame, value))
-            assign(frame, node.target, result)
+            old = frame.find(name)
+            result = operators.in_place(op, old, expressions.value(frame, value))
+            assign(frame, node.target, dimensionless.changed(frame, name, old, result))
         case ast.AugAssign(ast.Subscript(owner, key), op, value):
             whole, at = (values.settled(expressions.value(frame, it)) for it in (owner, key))
             old = members.get(whole, at, ast.unparse(owner))

@@ -242,7 +242,10 @@ class _Writing:
     def _type(self, place: int, results: Sequence[Array | Number]) -> Kind:
         """Unless it is given: one that holds what any path gives. NaN fits any float."""
         real = [it for it in results if not (isinstance(it, Number) and _is_nan(it.atom))]
-        found = kinds.widest(it.kind for it in real)
+        given = (
+            it for own in real for it in (own.flags if isinstance(own, Number) else [own.kind])
+        )
+        found = kinds.widest(kinds.INT64 if it == kinds.UINT64 else it for it in given)
         found = found if found.is_float or len(real) == len(results) else kinds.FLOAT64
         if self._call.dtypes is None:
             return found

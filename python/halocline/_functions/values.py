@@ -69,6 +69,8 @@ class Items:
 
     length: Atom
     item: Callable[[Atom], Value]
+    #: Its items, if they are known one by one.
+    known: tuple[Value, ...] | None = None
     is_used: bool = False
     born: int = field(default_factory=lambda: emit.writer().tick())
 

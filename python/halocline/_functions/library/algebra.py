@@ -299,12 +299,16 @@ class Polynomial:
         )
 
     def deriv(self, m: Any = 1) -> Any:
-        return Polynomial(_polyder(self.coeffs, m))
+        terms = _polyder(self.coeffs, m)
+        return _poly1d(np.concatenate((np.zeros(1, terms.dtype), terms)))
 
 
 @version("numpy.poly1d")
 def _poly1d(c_or_r: Any) -> Any:
-    return Polynomial(np.asarray(c_or_r))
+    terms, first = np.atleast_1d(c_or_r), 0
+    while first < len(terms) - 1 and terms[first] == 0:
+        first += 1
+    return Polynomial(terms[first:])
 
 
 @version("scipy.signal.detrend")

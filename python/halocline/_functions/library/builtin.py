@@ -5,7 +5,7 @@ from typing import Any
 
 import numpy as np
 
-from ..primitives.python import once, present, refuse, shorten, stop, unrolled
+from ..primitives.python import ahead, once, present, refuse, shorten, stop, unrolled
 from ..versions import version
 
 
@@ -14,14 +14,9 @@ def _list(items: Any = ()) -> Any:
     return [it for it in items]  # noqa: C416
 
 
-@version("builtins.map")
-def _map(function: Any, *sequences: Any) -> Any:
-    return once([function(*it) for it in zip(*sequences)])  # noqa: B905
-
-
 @version("builtins.filter")
 def _filter(function: Any, items: Any) -> Any:
-    return once([it for it in items if (it if function is None else function(it))])
+    return once([it for it in items if (it if function is None else ahead(function, it))])
 
 
 @version("builtins.next")

@@ -5,7 +5,7 @@ from typing import Any
 
 import numpy as np
 
-from ..primitives.python import refuse
+from ..primitives.python import check_unmasked, masked, refuse
 from ..versions import version
 
 
@@ -34,8 +34,7 @@ class Masked:
         return np.sum(~self.mask)
 
     def _reduced(self, work: Any) -> Any:
-        """NaN stands for NumPy's `masked`."""
-        return np.nan if self.mask.all() else work(self.compressed())
+        return masked() if self.mask.all() else work(self.compressed())
 
     def sum(self) -> Any:
         return self._reduced(np.sum)
@@ -57,6 +56,7 @@ class Masked:
 def _masked(data: Any, mask: Any = False) -> Any:
     if isinstance(data, Masked):
         return Masked(data.data, data.mask | mask)
+    check_unmasked(data)
     return Masked(np.asarray(data), np.broadcast_to(np.asarray(mask, bool), np.shape(data)))
 
 
@@ -77,7 +77,7 @@ def _is_masked_array(x: Any) -> Any:
 
 @version("numpy.ma.is_masked")
 def _is_masked(x: Any) -> Any:
-    return bool(_masked(x).mask.any()) if isinstance(x, Masked) else False
+    return bool(_masked(x).mask.any()) if isinstance(x, Masked) else check_unmasked(x)
 
 
 @version("numpy.ma.getmaskarray")
@@ -87,6 +87,7 @@ def _mask(arr: Any) -> Any:
 
 @version("numpy.ma.filled")
 def _filled(a: Any, fill_value: Any) -> Any:
+    check_unmasked(a)
     return a
 
 

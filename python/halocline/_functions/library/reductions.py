@@ -11,7 +11,7 @@ from ..versions import version
 def _total_type(line: Any, dtype: Any) -> Any:
     if dtype is not None:
         return np.dtype(dtype).type
-    return line.dtype.type if line.dtype.kind == "f" else np.int64
+    return {"f": line.dtype.type, "u": np.uint64}.get(line.dtype.kind, np.int64)
 
 
 def _wide(type: Any) -> Any:
@@ -76,7 +76,9 @@ def line_variance(line: Any, ddof: Any, skips: Any = False) -> Any:
     for value in line:
         if not (skips and np.isnan(value)):
             total += (value - mean) ** 2
-    return np.float64(np.nan) if skips and count <= ddof else total / max(count - ddof, 0)
+    if skips and line.dtype.kind == "f" and count <= ddof:
+        return np.float64(np.nan)
+    return total / max(count - ddof, 0)
 
 
 def _moment(work: Any, a: Any, axis: Any, dtype: Any, keepdims: Any) -> Any:

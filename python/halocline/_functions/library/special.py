@@ -53,8 +53,8 @@ def normal_quantile(p: Any) -> Any:
 
 
 def digamma(x: Any) -> Any:
-    if x <= 0 and x == np.floor(x):
-        return -np.inf if x == 0 else np.nan
+    if _is_pole(x):
+        return math.copysign(np.inf, -x) if x == 0 else np.nan
     total, at = (-math.pi / math.tan(math.pi * (x % 1)), 1 - x) if x < 0 else (0.0, x)
     while at < 15:
         total, at = total - 1 / at, at + 1
@@ -67,10 +67,31 @@ def log_beta(a: Any, b: Any) -> Any:
     return math.lgamma(a) + math.lgamma(b) - math.lgamma(a + b)
 
 
-def _beta(a: Any, b: Any) -> Any:
+def _is_pole(x: Any) -> Any:
+    return x <= 0 and x == np.floor(x)
+
+
+def _off_poles(a: Any, b: Any) -> Any:
+    """A factor, and arguments that are no poles of gamma, which give the same beta function."""
+    if not (_is_pole(a) or _is_pole(b)):
+        return (0.0, 1.0, 1.0) if _is_pole(a + b) else (1.0, a, b)
+    other = b if _is_pole(a) else a
+    if other == np.floor(other) and a + b < 1:
+        sign = -1.0 if other % 2 else 1.0
+        return (sign, 1 - a - b, other) if other > 0 else (sign * np.inf, 1.0, 1.0)
+    return np.inf, 1.0, 1.0
+
+
+def _beta(first: Any, second: Any) -> Any:
+    factor, a, b = _off_poles(first, second)
     if max(a, b, a + b) < 170:
-        return math.gamma(a) / math.gamma(a + b) * math.gamma(b)
-    return math.exp(log_beta(a, b))
+        return factor * math.gamma(a) / math.gamma(a + b) * math.gamma(b)
+    return factor * math.exp(log_beta(a, b))
+
+
+def _betaln(first: Any, second: Any) -> Any:
+    factor, a, b = _off_poles(first, second)
+    return math.log(abs(factor)) + log_beta(a, b)
 
 
 def _fraction(first: Any, term: Any) -> Any:
@@ -220,7 +241,7 @@ _register("gammaincc", lambda a, x: gamma_tails(a, x)[1])
 _register("gammaincinv", lambda a, y: gamma_quantile(a, y, 1 - y))
 _register("gammainccinv", lambda a, y: gamma_quantile(a, 1 - y, y))
 _register("beta", _beta)
-_register("betaln", log_beta)
+_register("betaln", _betaln)
 _register("betainc", lambda a, b, x: beta_tails(a, b, x, 1 - x)[0])
 _register("betaincc", lambda a, b, x: beta_tails(a, b, x, 1 - x)[1])
 _register("betaincinv", lambda a, b, y: beta_quantile(a, b, y, 1 - y))

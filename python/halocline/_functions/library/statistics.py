@@ -132,7 +132,13 @@ def _lines(*given: Any) -> Any:
 def _spearmanr(
     a: Any, b: Any, axis: Any = 0, nan_policy: Any = "propagate", alternative: Any = "two-sided"
 ) -> Any:
-    x, y = _paired(*_lines(a, b), nan_policy=nan_policy)
+    first, second = _lines(a, b)
+    if nan_policy == "omit":
+        # If there is a NaN to omit, then SciPy omits infinities too.
+        has_nan = np.isnan(first).any() | np.isnan(second).any()
+        first = np.where(has_nan & np.isinf(first), np.nan, first)
+        second = np.where(has_nan & np.isinf(second), np.nan, second)
+    x, y = _paired(first, second, nan_policy=nan_policy)
     r = (
         np.float64(np.nan)
         if np.isnan(x).any() or np.isnan(y).any()
@@ -401,8 +407,13 @@ def _percentileofscore(
 def _entropy(pk: Any, qk: Any = None, base: Any = None, axis: Any = 0) -> Any:
     def entropy(first: Any, second: Any = None) -> Any:
         p = first / np.sum(first, dtype=float)
-        logs = -np.log(p) if second is None else np.log(p / second * np.sum(second, dtype=float))
-        total = np.sum(np.where(p == 0, 0, p * logs))
+        if second is None:
+            terms = np.where(p < 0, -np.inf, np.where(p == 0, 0, -p * np.log(p)))
+        else:
+            q = second / np.sum(second, dtype=float)
+            terms = np.where((p < 0) | (q < 0), np.inf, np.where(p == 0, 0, p * np.log(p / abs(q))))
+            terms = np.where(np.isnan(p) | np.isnan(q), np.nan, terms)
+        total = np.sum(terms)
         return floating(first)(total if base is None else total / math.log(base))
 
     return reduced(

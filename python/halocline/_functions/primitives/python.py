@@ -6,6 +6,7 @@ import ast
 import collections
 import numbers as number_classes
 from collections.abc import Mapping
+from dataclasses import replace
 from functools import cache, partial, reduce
 from typing import Any
 
@@ -13,7 +14,7 @@ import numpy as np
 
 from .. import calls, decorated, emit, lists, members, numbers, operators, ops, sequences, values
 from ..arrays import Array, Outer, OuterIndex
-from ..code import FALSE, ONE, TRUE, ZERO
+from ..code import FALSE, ONE, TRUE, ZERO, Atom
 from ..frames import Closure
 from ..kinds import PYTHON_INT, Kind
 from ..numbers import Number, boolean, integer
@@ -48,8 +49,9 @@ def _range(first: Value, stop: Value = UNSET, step: Value = UNSET, /) -> Value:
 @primitive("builtins.enumerate")
 def _enumerate(iterable: Value, start: Value = None) -> Value:
     first = ZERO if start is None else values.number(start).as_index()
-    if (known := _unrolled(iterable)) is not None:
-        return tuple((integer(ops.add(first, place)), it) for place, it in enumerate(known))
+    if _unrolled(iterable) is not None:
+        pairs = enumerate(sequences.unpacked(iterable))
+        return sequences.iterator((integer(ops.add(first, place)), it) for place, it in pairs)
     own = sequences.items(iterable)
     return Items(own.length, lambda place: (integer(ops.add(first, place)), own.item(place)))
 
@@ -57,7 +59,7 @@ def _enumerate(iterable: Value, start: Value = None) -> Value:
 def _unrolled(value: Value) -> Any:
     if isinstance(value := values.definite(value), List) and not emit.rules().is_library:
         value.is_taken = True
-    return sequences.listed(value)
+    return value.known if isinstance(value, Items) else sequences.listed(value)
 
 
 @primitive("builtins.zip")
@@ -69,7 +71,7 @@ def _zip(*iterables: Value, strict: Value = None) -> Value:
         is_wrong = ops.both(is_strict, ops.differ(it.length, own[0].length))
         emit.fail_if(is_wrong, ValueError, "zip's arguments differ in length")
     if None not in known:
-        return tuple(zip(*known, strict=False))
+        return sequences.iterator(zip(*known, strict=False))
     length = reduce(lambda a, b: ops.binary("minimum", a, b), (it.length for it in own))
     return Items(length, lambda place: tuple(it.item(place) for it in own))
 
@@ -77,10 +79,30 @@ def _zip(*iterables: Value, strict: Value = None) -> Value:
 @primitive("builtins.reversed")
 def _reversed(value: Value) -> Value:
     if (known := _unrolled(value)) is not None:
-        return tuple(known[::-1])
+        return sequences.iterator(known[::-1])
     own = sequences.items(value)
     last = ops.subtract(own.length, 1)
     return Items(own.length, lambda place: own.item(ops.subtract(last, place)))
+
+
+@primitive("builtins.map")
+def _map(function: Value, *iterables: Value) -> Value:
+    """Each item is worked out where it is used, by the rules that hold here."""
+    own, rules = sequences.items(_zip(*iterables)), emit.rules()
+
+    def item(place: Atom) -> Value:
+        given = own.item(place)
+        with emit.at(replace(emit.writer().position, rules=rules)):
+            return calls.call(function, given)
+
+    return Items(own.length, item)
+
+
+@primitive()
+def ahead(function: Value, item: Value) -> Value:
+    """A call that Python makes later, or never."""
+    with emit.ahead():
+        return calls.call(function, [item])
 
 
 @primitive()
@@ -283,6 +305,21 @@ def refuse(what: Value) -> Any:
 @primitive()
 def stop(why: str) -> Any:
     emit.stop(why)
+
+
+@primitive()
+def masked() -> Value:
+    """NaN stands for NumPy's `masked`. A loop may already have asked for it, so all is redone."""
+    hints = emit.writer().hints
+    if operators.MAKES_MASKED not in hints:
+        hints[operators.MAKES_MASKED] = True
+        raise emit.Restart
+    return values.lifted(np.nan)
+
+
+@primitive()
+def check_unmasked(value: Value) -> Value:
+    return boolean(operators.is_masked(value))
 
 
 @primitive()

@@ -23,7 +23,7 @@ from .. import (
 )
 from ..arrays import Array, Formula, Outer, Shape, View
 from ..code import FALSE, ONE, TRUE, ZERO, Constant, Variable
-from ..kinds import DTYPES, FLOAT64, INT64, Kind
+from ..kinds import DTYPES, FLOAT64, INT64, UINT64, Kind
 from ..numbers import Number
 from ..values import Record, Value
 from ..versions import Primitive, named, primitive, version
@@ -35,7 +35,8 @@ def _shape(given: Value) -> Shape:
 
 
 def _kind(dtype: Value) -> Kind:
-    return kinds.of_dtype(values.fixed(dtype, "a dtype"))
+    known = values.fixed(dtype, "a dtype")
+    return UINT64 if known is np.uint64 or known is UINT64.dtype else kinds.of_dtype(known)
 
 
 def _is_complex(dtype: Value) -> bool:
@@ -101,7 +102,7 @@ def _cast(kind: Kind, value: Value) -> Value:
     return decorated.converted(found, kind)
 
 
-for _name in DTYPES:
+for _name in (*DTYPES, UINT64.name):
     version(f"numpy.{np.dtype(_name).type.__name__}")(Primitive(partial(_cast, Kind(_name))))
 
 
