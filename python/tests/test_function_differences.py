@@ -279,9 +279,21 @@ def stops_early_in_a_generator(x):
         return -1.0
 
 
+def stops_early_in_a_helper(x):
+    def first(items):
+        for it in items:
+            return it
+
+    try:
+        return first(math.sqrt(it) for it in x)
+    except ValueError:
+        return -1.0
+
+
 @pytest.mark.parametrize(
     ("function", "remedy"),
     [
+        (stops_early_in_a_helper, "write a for loop"),
         (stops_early_in_a_filter, "write a for loop"),
         (stops_early_in_a_generator, "write a for loop"),
         (lambda x: np.ma.filled(np.ma.masked_invalid(x).mean(), -1.0), "count"),

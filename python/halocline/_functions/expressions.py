@@ -180,9 +180,8 @@ def _call(frame: Frame, node: ast.Call) -> Value:
             function is it for it in (next, any, all)
         ):
             return _searched(frame, function, items, _spread(frame, rest))
-    is_lazy = any(function is it for it in (zip, enumerate, map, filter))
     has_generator = any(isinstance(it, ast.GeneratorExp) for it in node.args)
-    with emit.ahead() if is_lazy and has_generator else nullcontext():
+    with emit.ahead() if has_generator and _may_stop_early(function) else nullcontext():
         given = _spread(frame, node.args)
     named: dict[str, Value] = {}
     for keyword in node.keywords:
@@ -192,6 +191,13 @@ def _call(frame: Frame, node: ast.Call) -> Value:
         named |= {keyword.arg: found} if keyword.arg else dict(found)
     result = calls.call(function, given, named)
     return result if emit.rules().is_library else dimensionless.marked(function, given, result)
+
+
+def _may_stop_early(function: Value) -> bool:
+    """Whether it may leave some of a generator's items unused."""
+    if found := calls.readable(function):
+        return not found.rules.is_library
+    return any(function is it for it in (zip, enumerate, map, filter))
 
 
 def _printed(frame: Frame, node: ast.expr) -> None:
