@@ -91,6 +91,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [One source of a brick's bytes](one-source.md) | The node's disk or a peer, checked by the taker |
 | [Staffing a shard, and ending every job](attempts.md) | One function from a shard's wants to tasks, and one budget of attempts in the catalog |
 | [How often a job reads its source](readings.md) | One pass serves author and witness, and a scan's total shares its output's reading |
+| [One supply](supply.md) | One request for a stretch and one cache replace sharing, the relay and the pool |
 | [Shared reading](shared-reading.md) | One voter reads each stretch for all three, as far as the links allow |
 | [Halos without a second reading](rims.md) | Stored rims |
 | [Scans without a second reading](loaded-bricks.md) | A brick is loaded once, for its total and its output |

@@ -3,6 +3,8 @@
 **Problem.** Only one of a shard's three voters has a copy of a striped source. The [relay](parity-speed.md) served only outputs with parity, and only while the holder was well.
 Otherwise each voter asked for itself. So a mean read its source three times. Beside a slow disk, three voters each rebuilt the same shard, and each took in nine times its bytes over one link.
 
+**State.** [The supply](supply.md) has replaced the pool and the relay.
+
 ## The design
 
 Every voter works out the same supplier for a stretch (`source/pool.rs`). That is a sound node with a copy, or else one of up to twelve proxies, which rebuilds it.

@@ -3,7 +3,7 @@
 **Problem.** A cold scan took 3.2 times its disks' limit at any speed of link, because each of three voters read its own copy.
 [The first scheduler](#the-first-scheduler) for sharing that reading still took 2.1 to 2.3 limits on the rig's `even`, and a cumsum read 1.4 sources where links could have spared it all but one.
 
-**State.** It is on. The hidden node flag `--sharing never` turns it off. With `--sharing always` small and cached jobs share too, as they do in the simulator's seeds from 1,000,000,000 on.
+**State.** [The supply](supply.md) has replaced the agenda, which is last at 465f5b50. Sharing is on. The hidden node flag `--sharing never` turns it off. With `--sharing always` small and cached jobs share too, as they do in the simulator's seeds from 1,000,000,000 on.
 
 ## The agenda
 

@@ -30,7 +30,6 @@ mod probe;
 mod reader;
 mod replicator;
 mod serve;
-mod sharing;
 mod source;
 mod spill;
 mod timeouts;

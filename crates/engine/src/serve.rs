@@ -9,10 +9,9 @@ use crate::{
     Engine, Probe,
     crosscheck::{forward_ping, forward_question},
     local::join_reply,
-    sharing,
     source::serve,
     timeouts,
-    wire::{BATCH_BYTES, Call, Message, Ping, STRETCH_BYTES},
+    wire::{BATCH_BYTES, Call, Message, Ping},
 };
 
 impl Handler for Engine {
@@ -81,22 +80,7 @@ impl Engine {
                 });
                 Ok(room.attach_for(tiles.await?, timeouts::REPLY_SENDING))
             }
-            Message::ClaimStretch(call) => {
-                reply(call, |call| sharing::serve::claim(&self.local, call)).await
-            }
-            Message::FindStretch(call) => {
-                reply(call, |call| sharing::serve::find(&self.local, call)).await
-            }
-            Message::AwaitStretch(call) => {
-                reply(call, |call| sharing::serve::wait(&self.local, call)).await
-            }
-            Message::TakeStretch(call) => {
-                let room = self.local.memory.replies.reserve(STRETCH_BYTES).await;
-                let tiles = reply(call, |call| sharing::serve::take(&self.local, call));
-                Ok(room.attach_for(tiles.await?, timeouts::REPLY_SENDING))
-            }
-            Message::GetRelayed(call) => reply(call, |call| self.worker.serve_relayed(call)).await,
-            Message::GetPooled(call) => reply(call, |call| self.worker.serve_pooled(call)).await,
+            Message::GetStretch(call) => reply(call, |call| self.worker.serve_stretch(call)).await,
             Message::GetSample(call) => reply(call, |call| self.reader.serve_sample(call)).await,
             Message::GetContents(call) => match self
                 .ingest

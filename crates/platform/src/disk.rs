@@ -4,7 +4,7 @@ use std::{io, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 
-use crate::Priority;
+use crate::{Buffer, Priority};
 
 /// What buffers, offsets and lengths must be multiples of under [`Access::Direct`] and
 /// [`Access::DirectRead`].
@@ -199,10 +199,10 @@ impl dyn File {
 pub trait File: Send + Sync + 'static {
     /// Fills the buffer, or fails.
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
-    /// Reads these bytes into new memory, or fails.
+    /// Reads these bytes into a pooled buffer, or fails.
     fn read_range(&self, range: Range<u64>) -> io::Result<Bytes> {
-        let mut bytes = vec![0; (range.end - range.start) as usize];
-        self.read_at(&mut bytes, range.start).map(|()| bytes.into())
+        let mut bytes = Buffer::take((range.end - range.start) as usize);
+        self.read_at(&mut bytes, range.start).map(|()| bytes.freeze())
     }
     /// Writes all the bytes, or fails.
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
@@ -224,6 +224,10 @@ pub trait File: Send + Sync + 'static {
     fn prefetch(&self, _bytes: Range<u64>) {}
     /// Hints that the next read is of these bytes, and that those after them are not wanted.
     fn expect_only(&self, _bytes: Range<u64>) {}
+    /// Whether it was opened as a [stream](Access::Stream), and so bypasses the page cache.
+    fn is_direct(&self) -> bool {
+        false
+    }
     /// Whether reading it would probably not touch the disk.
     fn seems_cached(&self) -> bool {
         false

@@ -158,6 +158,10 @@ impl File for NamedFile {
         self.file.expect_only(bytes);
     }
 
+    fn is_direct(&self) -> bool {
+        self.file.is_direct()
+    }
+
     fn seems_cached(&self) -> bool {
         self.file.seems_cached()
     }

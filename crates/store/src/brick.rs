@@ -10,20 +10,19 @@ use halocline_platform::{Account, Activity, File, Stat};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Buffer, Entry, Stretch,
+    Buffer, Entry, Extents,
     condition::{Conditions, is_damaged},
     index::{Extent, Index, Part},
     layers::layer_path,
     record::v1,
     shards,
+    stretch::is_worth_preloading,
 };
 
 /// How many tiles the disk is asked to read ahead.
 const TILES_AHEAD: usize = 32;
 /// The most bytes in one request to read ahead. Linux would cut a longer one short.
 const PREFETCH_BYTES: u64 = 1 << 20;
-/// If a reader wants at least this much, and at least half of a file, the whole file is loaded at once.
-const PRELOAD_BYTES: u64 = 4 << 20;
 
 /// What a brick holds. It is serialised only to be sent to another node: the stored form, and so
 /// the hash, is defined in the module `record`.
@@ -224,23 +223,10 @@ impl Brick {
     pub fn read_ahead(&mut self, positions: impl Iterator<Item = Vec<u64>>) {
         self.upcoming = positions.map(|position| self.extent(&position).clone()).collect();
         self.tiles_ahead = 0;
-        if self.is_most(self.upcoming.iter()) && self.own_file().preload() {
+        let (size, priority) = (self.parts[0].stat.size, self.account.priority());
+        if is_worth_preloading(self.upcoming.iter(), size, priority) && self.own_file().preload() {
             self.upcoming.retain(|extent| extent.file != 0);
         }
-    }
-
-    /// Whether whoever reads all the tiles with these numbers had best load its whole file.
-    pub fn is_worth_preloading(&self, numbers: &[u64]) -> bool {
-        self.is_most(numbers.iter().map(|&it| &self.index.extents[it as usize]))
-    }
-
-    fn is_most<'a>(&self, wanted: impl Iterator<Item = &'a Extent>) -> bool {
-        let own = wanted.filter(|extent| extent.file == 0);
-        let bytes: u64 = own.map(|it| it.bytes.end - it.bytes.start).sum();
-        // A preload is large work, and would pause for the more urgent job that had asked for it.
-        !self.account.priority().is_small()
-            && !self.account.priority().is_medium()
-            && bytes >= PRELOAD_BYTES.max(self.parts[0].stat.size / 2)
     }
 
     /// Whether all of its own file seems to be in the page cache.
@@ -248,13 +234,15 @@ impl Brick {
         self.own_file().seems_cached()
     }
 
-    /// Where the tiles with these numbers are stored.
-    pub fn stretch(&self, numbers: &[u64]) -> Stretch {
-        let files = self.parts.iter().map(|part| part.file.clone()).collect();
-        let tiles =
-            Vec::from_iter(numbers.iter().map(|&it| self.index.extents[it as usize].clone()));
-        let bytes = tiles.iter().map(|extent| extent.bytes.end - extent.bytes.start).sum();
-        Stretch { files, path: self.path(0).into(), account: self.account.clone(), tiles, bytes }
+    /// Where its tiles are stored.
+    pub fn extents(&self) -> Extents {
+        Extents {
+            contents: self.contents().clone(),
+            files: self.parts.iter().map(|part| part.file.clone()).collect(),
+            path: self.path(0).into(),
+            size: self.parts[0].stat.size,
+            tiles: self.index.extents.clone(),
+        }
     }
 
     /// Tops up the requests to the disk, joining those for tiles that lie side by side.

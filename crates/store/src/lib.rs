@@ -55,6 +55,6 @@ pub use record::{
 };
 pub use rims::{RimCutter, RimTerms, Slice, SliceName, Slices, StoredRim};
 pub use shards::Store;
-pub use stretch::{Reach, Stretch};
+pub use stretch::{Extents, Stretch};
 pub use survey::StoredFile;
 pub use totals::Totals;

@@ -1,13 +1,13 @@
 //! How busy the disk and the cores are, and how much of each job's work waits for the disk.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use halocline_core::{Result, ShardId};
 use halocline_platform::Share;
 use tokio::{sync::watch, time::Instant};
 
-use crate::{Brick, Reach, Store, Stretch, shards::folder};
+use crate::{Extents, Store, Stretch, shards::folder};
 
 /// With less than this left to do, any disk is about to stand idle.
 const BUSY_BYTES: u64 = 1 << 20;
@@ -183,20 +183,19 @@ impl Store {
     /// Queues a read at once, and gives a future of the tiles' stored forms, which are unchecked.
     pub fn read_stretch(
         &self,
-        stretch: Arc<Stretch>,
-        reach: Reach,
+        stretch: Stretch,
     ) -> impl Future<Output = Result<Vec<Bytes>>> + Send + use<> {
         let (share, disk) = (stretch.account.share, self.platform.disk.number_of(&stretch.path));
         let waiting = AtDisk::new(&self.load, (share.job, disk), stretch.memory_bytes());
         self.platform.workers.read(disk, share, move || {
             let _waiting = waiting;
-            stretch.read(reach)
+            stretch.read()
         })
     }
 
     /// Which of the node's disks has a brick. It does not block.
-    pub fn disk_of(&self, brick: &Brick) -> usize {
-        self.platform.disk.number_of(brick.path(0))
+    pub fn disk_of(&self, brick: &Extents) -> usize {
+        self.platform.disk.number_of(&brick.path)
     }
 
     /// The load, which counts as changed whenever the disk has finished something.

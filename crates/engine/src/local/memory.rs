@@ -9,7 +9,7 @@ use halocline_core::{Result, ensure};
 use halocline_platform::{Account, Activity, Priority, Share};
 
 use super::{
-    Budget, Reservation,
+    Reservation,
     ledger::{LEAST_LIMIT_BYTES, Ledger, Use},
 };
 
@@ -60,9 +60,6 @@ pub struct Memory {
     pub memo_bytes: u64,
     /// What the totals of one tree's columns take on their way up. They are reserved as inputs.
     pub totals_bytes: u64,
-    /// Stored tiles that have been read, or taken from another voter, before their pass has room for them.
-    pub read_early: Budget,
-    pub taken_early: Budget,
     bytes: u64,
 }
 
@@ -82,8 +79,6 @@ impl Memory {
             replies: of(Use::Replies),
             memo_bytes: bytes / 16 * 3,
             totals_bytes: bytes / 16,
-            read_early: Budget::new(bytes / 32),
-            taken_early: Budget::new(bytes / 16),
             bytes,
             ledger,
         }
@@ -110,7 +105,7 @@ impl Memory {
         self.ledger.unreserved()
     }
 
-    /// Room for what is read early or kept for others, if there is any now.
+    /// Room for stretches that are asked for early, if there is any now.
     pub fn spare_room(&self, bytes: u64) -> Option<Reservation> {
         self.ledger.try_reserve(Use::Spare, bytes).map(Reservation::of)
     }

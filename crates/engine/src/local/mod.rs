@@ -33,7 +33,7 @@ pub use settings::{Rims, Settings, Sharing, Striping};
 pub use tiles::*;
 use tokio::{sync::Notify, time::sleep};
 
-use crate::{sharing::SharedReading, timeouts};
+use crate::{source::Cache, timeouts};
 
 /// A handle to the services of the node that this process runs.
 #[derive(Clone)]
@@ -47,7 +47,7 @@ pub struct Services {
     pub totals: Totals,
     pub peers: Peers,
     pub memory: Memory,
-    pub shared_reading: SharedReading,
+    pub stretches: Cache,
     pub row_heads: RowHeads,
     pub deadlines: deadlines::Deadlines,
     /// Told whenever work starts that needs more than its budget.
@@ -75,7 +75,7 @@ impl LocalNode {
         Self(Arc::new(Services {
             peers: Peers::new(platform.network.clone(), catalog.clone()),
             memory: Memory::new(settings.memory_bytes),
-            shared_reading: SharedReading::new(settings.memory_bytes),
+            stretches: Cache::new(settings.memory_bytes),
             row_heads: RowHeads::default(),
             deadlines: <_>::default(),
             oversized: Notify::new(),

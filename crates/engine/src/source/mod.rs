@@ -2,19 +2,18 @@
 //! If the shard is in a stripe and neither can give them, they are [rebuilt](rebuild).
 //!
 //! Bytes move in [runs](run) of tiles, as they are stored, and whoever decodes a tile checks its
-//! hash. A pass or a copy streams the runs of an [`OpenBrick`]. A client's read asks for runs itself.
+//! hash. A pass or a copy streams the tiles of an [`OpenBrick`]. A client's read asks for runs itself.
+//! The passes of a large job use the [supply], which reads each tile once for all their voters.
 //!
 //! A peer [serves](serve) a run with one turn on a core and some of its memory for replies, and
 //! waits for no other node. So a taker may hold any turn and any other memory while it waits.
 
 mod open;
 mod places;
-mod pool;
 mod rebuild;
-mod relay;
 mod run;
 pub mod serve;
-mod stretches;
+mod supply;
 
 use std::{pin::pin, sync::Arc};
 
@@ -25,15 +24,13 @@ use tokio::time::timeout;
 
 use self::rebuild::Rebuilder;
 pub use self::{
-    open::{LoadedBrick, OpenBrick},
+    open::OpenBrick,
     places::Places,
-    pool::Pool,
-    relay::{Feed, Holder, Lane, Pace, Relay, Turns},
     run::{Run, run_length},
+    supply::{Cache, Lane, Lockstep, Pace, Pinned, Supply, Turns, Voters},
 };
 use crate::{
     local::LocalNode,
-    sharing::Voters,
     timeouts,
     wire::{Call, GetContents, GetManifest, GetShard, Named},
 };
@@ -49,10 +46,8 @@ pub struct Source {
     is_held: bool,
     /// See [`Store::brick_of_many`].
     bricks_in_turn: u64,
-    /// Those with whom it may share the reading of its own copy.
-    voters: Option<Arc<Voters>>,
-    /// Where the voters get what they cannot share in that way.
-    pool: Option<Arc<Pool>>,
+    /// The nodes that read the same tiles. Without them, it does not use the supply.
+    voters: Option<Voters>,
     /// None unless it may be a member of a stripe.
     rebuilder: Option<Arc<Rebuilder>>,
     account: Account,
@@ -63,18 +58,8 @@ impl Source {
     pub fn new(local: &LocalNode, shard: ShardId, nodes: &[Peer], account: &Account) -> Self {
         let peers = nodes.iter().filter(|&node| node != local.me()).cloned().collect();
         let (local, account) = (local.clone(), account.clone());
-        let (voters, pool, rebuilder) = (None, None, None);
-        Self {
-            local,
-            shard,
-            peers,
-            is_held: false,
-            bricks_in_turn: 0,
-            voters,
-            pool,
-            rebuilder,
-            account,
-        }
+        let (voters, rebuilder) = (None, None);
+        Self { local, shard, peers, is_held: false, bricks_in_turn: 0, voters, rebuilder, account }
     }
 
     /// A member of a stripe, all of whose bytes are to come from the other places.
@@ -103,13 +88,8 @@ impl Source {
     }
 
     /// Says which nodes are about to read the same tiles as this one.
-    pub fn shared_with(self, voters: Option<Arc<Voters>>) -> Self {
+    pub fn shared_with(self, voters: Option<Voters>) -> Self {
         Self { voters, ..self }
-    }
-
-    /// Says where its passes get the tiles that this node lacks, or alone has.
-    pub fn pooled(self, pool: Option<Arc<Pool>>) -> Self {
-        Self { pool, ..self }
     }
 
     /// All the nodes that may have it.

@@ -3,36 +3,27 @@
 //! Such a thread never waits for the network. If a tile is not at hand, the read is `Pending`. The
 //! caller then gives up its core, waits for [`TileSource::poll_ready`], and reads that tile again.
 
-mod loaded;
-mod relayed;
+mod pin;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
-    iter::repeat,
+    collections::BTreeMap,
     mem,
     sync::Arc,
-    task::{Context, Poll, ready},
+    task::{Context, Poll, Waker, ready},
 };
 
 use bytes::Bytes;
-use futures::{
-    FutureExt, StreamExt,
-    future::BoxFuture,
-    stream::{self, BoxStream},
-};
+use futures::{FutureExt, future::BoxFuture};
 use halocline_core::{Packing, Region, Result, copy_cells};
 use halocline_kernels::tile;
 use halocline_pass::TileSource;
-use halocline_store::{Brick, Buffer, Contents, Entry, Packer};
+use halocline_store::{Brick, Buffer, Contents, Entry, Extents, Packer};
 
-pub use self::loaded::LoadedBrick;
-use super::{Relay, Run, Source, run_length};
-use crate::wire::{Named, StoredTile};
-
-/// Large work asks for runs this many times shorter, so that it can be [throttled](halocline_platform::Throttle).
-const PARTS: usize = 4;
-/// The runs of full length that are on their way at once.
-const RUNS_AHEAD: usize = 2;
+use super::{Pinned, Run, Source, Voters, supply::Window};
+use crate::{
+    local::Sharing,
+    wire::{Named, StoredTile},
+};
 
 /// A brick whose index is known. Every tile that it gives has been checked against that index, and
 /// one that is damaged is fetched from another copy.
@@ -40,26 +31,24 @@ pub struct OpenBrick {
     source: Source,
     entry: Entry,
     contents: Contents,
-    /// This node's copy. Without one, or if its reading is shared, the tiles that were announced
-    /// are `arriving`.
+    /// This node's copy.
     own: Option<Brick>,
-    arriving: BoxStream<'static, Vec<(u64, Bytes)>>,
-    /// The positions of the tiles that shared reading has yet to bring.
-    unshared: VecDeque<Vec<u64>>,
-    /// The most memory that shared reading holds for it.
-    shared_bytes: u64,
-    /// The unread tiles of the latest run, by number.
+    /// Where its tiles are, if it has voters. Their requests use this too.
+    extents: Option<Arc<Extents>>,
+    /// Whether it was out of the page cache, and so may be worth sharing.
+    is_cold: bool,
+    /// Brings the tiles that were announced. Without it they come one by one from `own`.
+    window: Option<Window>,
+    /// Whether a tile has been awaited, which opens the window.
+    has_begun: bool,
+    /// The stored tiles that are at hand and unread, by number.
     arrived: BTreeMap<u64, Bytes>,
+    /// Tiles that may be read any number of times, in memory that another has reserved.
+    pinned: Option<Arc<Pinned>>,
     awaited: Awaited,
     /// The stored form of the tile that was last read, unless that was from `own`.
     last_sent: Option<Bytes>,
     whole_tile: Buffer,
-    /// Whether it is a [`LoadedBrick`], whose tiles have all arrived, in memory that another has reserved.
-    is_loaded: bool,
-    /// Where all its tiles come from, if it is the source of a striped shard.
-    relay: Option<Arc<Relay>>,
-    /// Whether they all come from the run's pool instead.
-    is_pooled: bool,
 }
 
 /// The tile of a read that was `Pending`.
@@ -67,8 +56,8 @@ pub struct OpenBrick {
 enum Awaited {
     #[default]
     Nothing,
-    /// It has this number, and should be in the next run.
-    InRun(u64),
+    /// It has this number, and should come through the window.
+    InWindow(u64),
     /// It is being fetched by itself.
     Alone(BoxFuture<'static, Result<Bytes>>),
     Fetched(Bytes),
@@ -76,32 +65,35 @@ enum Awaited {
 
 impl OpenBrick {
     /// Opens this node's copy. It blocks.
-    pub(super) fn on_disk(mut source: Source, entry: Entry) -> Result<Self> {
-        let Source { local, shard, bricks_in_turn, account, .. } = &source;
+    pub(super) fn on_disk(source: Source, entry: Entry) -> Result<Self> {
+        let Source { local, shard, bricks_in_turn, voters, account, .. } = &source;
         let own = local.store.brick_of_many(*shard, entry, *bricks_in_turn, account)?;
-        source.voters.take_if(|voters| !voters.should_share(&own));
+        let extents = voters.as_ref().map(|voters| {
+            let extents = Arc::new(own.extents());
+            voters.supply.note_open((*shard, entry), &extents);
+            extents
+        });
+        let is_cold = voters.as_ref().is_some_and(Voters::may_share)
+            && (local.settings.sharing == Sharing::Always || !own.seems_cached());
         let brick = Self::elsewhere(source, entry, own.contents().clone());
-        Ok(Self { own: Some(own), ..brick })
+        Ok(Self { own: Some(own), extents, is_cold, ..brick })
     }
 
     pub(super) fn elsewhere(source: Source, entry: Entry, contents: Contents) -> Self {
-        let (own, arrived, awaited, last_sent, whole_tile) = Default::default();
-        let arriving = stream::empty().boxed();
         Self {
             source,
             entry,
             contents,
-            own,
-            arriving,
-            unshared: VecDeque::new(),
-            shared_bytes: 0,
-            arrived,
-            awaited,
-            last_sent,
-            whole_tile,
-            is_loaded: false,
-            relay: None,
-            is_pooled: false,
+            own: None,
+            extents: None,
+            is_cold: false,
+            window: None,
+            has_begun: false,
+            arrived: BTreeMap::new(),
+            pinned: None,
+            awaited: Awaited::Nothing,
+            last_sent: None,
+            whole_tile: Buffer::default(),
         }
     }
 
@@ -110,7 +102,16 @@ impl OpenBrick {
         Self { arrived: (0..).zip(tiles).collect(), ..self }
     }
 
-    /// This node's copy, unless the brick is borrowed.
+    /// Has it read with these voters, even if this node has a copy. Call it before any tile is read.
+    pub fn read_with(&mut self, voters: Voters) {
+        if let Some(own) = self.own.as_ref().filter(|_| self.extents.is_none()) {
+            let extents = self.extents.insert(own.extents().into());
+            voters.supply.note_open((self.source.shard, self.entry), extents);
+        }
+        self.source.voters = Some(voters);
+    }
+
+    /// This node's copy, unless the brick is borrowed or pinned.
     pub fn own(&self) -> Option<&Brick> {
         self.own.as_ref()
     }
@@ -123,37 +124,45 @@ impl OpenBrick {
         &self.contents
     }
 
+    /// Whether all its tiles come from this node's disk, for this node alone.
+    pub fn is_read_alone(&self) -> bool {
+        self.own.is_some() && !self.source.is_shared(self.is_cold)
+    }
+
     /// Decodes the tile at this position, and gives its region.
     pub fn read_tile(&mut self, position: &[u64], cells: &mut Buffer) -> Poll<Result<Region>> {
-        if matches!(self.awaited, Awaited::Alone(_)) {
-            return Poll::Pending;
-        }
         let number = self.contents.number(position) as u64;
-        let (sent, is_last_try) = match mem::take(&mut self.awaited) {
-            Awaited::Fetched(encoded) => (Some(encoded), true),
-            _ => (self.arrived.remove(&number), self.source.is_only_here() && !self.bypasses_own()),
-        };
-        self.last_sent = sent;
-        let is_shared = self.source.voters.is_some();
-        let read = match (&self.last_sent, &mut self.own) {
-            (Some(encoded), own) => match (self.contents.decode(position, encoded, cells), own) {
-                // This also finds out whether it is this node's copy that is damaged.
-                (Err(_), Some(own)) if is_shared => {
-                    self.last_sent = None;
-                    own.read_tile(position, cells).map(|(region, _)| region)
-                }
-                (read, _) => read,
-            },
-            (None, Some(own)) if !is_shared => {
-                own.read_tile(position, cells).map(|(region, _)| region)
+        match mem::take(&mut self.awaited) {
+            Awaited::Fetched(encoded) => {
+                return Poll::Ready(self.contents.decode(
+                    position,
+                    self.last_sent.insert(encoded),
+                    cells,
+                ));
             }
-            (None, _) => {
-                self.awaited = Awaited::InRun(number);
+            awaited @ Awaited::Alone(_) => {
+                self.awaited = awaited;
                 return Poll::Pending;
             }
-        };
-        if read.is_ok() || is_last_try {
-            return Poll::Ready(read);
+            Awaited::Nothing | Awaited::InWindow(_) => {}
+        }
+        if self.poll_window(number, &mut Context::from_waker(Waker::noop())).is_pending() {
+            (self.awaited, self.has_begun) = (Awaited::InWindow(number), true);
+            return Poll::Pending;
+        }
+        let pinned = || self.pinned.as_ref()?.tiles.get(&number).cloned();
+        self.last_sent = self.arrived.remove(&number).or_else(pinned);
+        let sent = self.last_sent.as_ref().map(|it| self.contents.decode(position, it, cells));
+        if let Some(Ok(region)) = sent {
+            return Poll::Ready(Ok(region));
+        }
+        // If a tile that arrived was wrong, this finds out whether it is this node's copy that is damaged.
+        self.last_sent = None;
+        if let Some(own) = &mut self.own {
+            let read = own.read_tile(position, cells).map(|(region, _)| region);
+            if read.is_ok() || self.source.is_only_here() {
+                return Poll::Ready(read);
+            }
         }
         self.fetch_alone(number);
         Poll::Pending
@@ -171,6 +180,28 @@ impl OpenBrick {
         Poll::Ready(Ok(()))
     }
 
+    /// Takes stretches from the window until a tile has arrived, or the window has no more to bring.
+    fn poll_window(&mut self, number: u64, context: &mut Context) -> Poll<()> {
+        while let Some(window) =
+            self.window.as_mut().filter(|_| !self.arrived.contains_key(&number))
+        {
+            match ready!(window.poll_next(context)) {
+                Some(tiles) => self.arrived.extend(tiles),
+                None if window.has_more() => return Poll::Pending,
+                None => self.close_window(),
+            }
+        }
+        Poll::Ready(())
+    }
+
+    /// Leaves any tiles that it has not asked for to this node's copy.
+    fn close_window(&mut self) {
+        if let (Some(window), Some(own)) = (self.window.take(), &mut self.own) {
+            let positions = self.contents.tiling.positions();
+            own.read_ahead(window.into_rest().map(|number| positions.point(number)));
+        }
+    }
+
     fn last_read(&self) -> &[u8] {
         let own = self.own.as_ref().map(Brick::last_read);
         self.last_sent.as_deref().or(own).unwrap_or_default()
@@ -181,13 +212,8 @@ impl OpenBrick {
         Run { brick: Named::Entry(self.entry), dtype: *dtype, part: tiling.clone(), tiles }
     }
 
-    /// Whether its tiles arrive without any copy on this node having been checked.
-    fn bypasses_own(&self) -> bool {
-        self.is_loaded || self.relay.is_some() || self.is_pooled
-    }
-
     fn fetch_alone(&mut self, number: u64) {
-        let has_own_left = self.bypasses_own() && self.source.is_held;
+        let has_own_left = self.pinned.is_some() && self.source.is_held;
         let (source, run) = (self.source.clone().held(has_own_left), self.run(vec![number]));
         let hash = self.contents.tiles[number as usize];
         let fetching = async move {
@@ -210,82 +236,44 @@ impl TileSource for OpenBrick {
         Poll::Ready(Ok(()))
     }
 
-    /// No peer is asked until the first tile is awaited, by when the caller has reserved the memory.
+    /// Nothing is asked for until the first tile is awaited, by when the caller has reserved the memory.
     fn read_ahead(&mut self, positions: &mut dyn Iterator<Item = Vec<u64>>) {
-        if self.is_loaded {
+        if self.pinned.is_some() {
             return;
         }
-        if self.relay.is_some() || self.join_pool() {
-            self.arriving = self.stream_stretches(positions);
-            return;
+        let is_direct = self.extents.as_ref().is_some_and(|it| it.is_direct());
+        let is_tile_by_tile = self.is_read_alone() && !is_direct;
+        let (contents, arrived) = (&self.contents, &self.arrived);
+        let lacking = positions.filter(|it| !arrived.contains_key(&(contents.number(it) as u64)));
+        if let Some(own) = self.own.as_mut().filter(|_| is_tile_by_tile) {
+            return own.read_ahead(lacking);
         }
-        self.source.voters.take_if(|voters| !voters.pays());
-        if let (Some(own), Some(voters)) = (&self.own, self.source.voters.clone()) {
-            self.unshared = positions.collect();
-            let positions = self.unshared.iter().cloned();
-            (self.arriving, self.shared_bytes) = voters.stream((own, self.entry.hash), positions);
-            return;
-        }
-        if let Some(own) = &mut self.own {
-            let has_arrived =
-                |it: &[u64]| self.arrived.contains_key(&(self.contents.number(it) as u64));
-            return own.read_ahead(positions.filter(|it| !has_arrived(it)));
-        }
-        let all = self.run(positions.map(|it| self.contents.number(&it) as u64).collect());
-        let (source, priority) = (self.source.clone(), self.source.account.priority());
-        let parts = if priority.is_small() { 1 } else { PARTS };
-        let fetch = move |run: Run| {
-            let source = source.clone();
-            async move {
-                let _turn =
-                    source.local.peers.throttle.turn(source.local.workers(), priority).await;
-                // If no peer can send all of a run, its tiles are left empty, to be fetched one by one.
-                let sent = source.fetch(&run, false).await.unwrap_or_default();
-                let sent = sent.into_iter().map(|it| it.cells.encoded).chain(repeat(Bytes::new()));
-                run.tiles.into_iter().zip(sent).collect()
-            }
-        };
-        let runs = stream::iter(all.split(run_length(&all.part).div_ceil(parts)));
-        self.arriving = runs.map(fetch).buffered(RUNS_AHEAD * parts).fuse().boxed();
+        let all = self.run(lacking.map(|it| contents.number(&it) as u64).collect());
+        let own = self.extents.clone();
+        self.window = Some(Window::new(&self.source, self.entry, &all, own, self.is_cold));
     }
 
     fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<()>> {
-        loop {
-            match self.awaited {
-                Awaited::InRun(number) if !self.arrived.contains_key(&number) => {
-                    match ready!(self.arriving.poll_next_unpin(context)) {
-                        Some(run) => {
-                            self.unshared.drain(..run.len().min(self.unshared.len()));
-                            self.arrived.extend(run);
-                        }
-                        None if let Some(own) = &mut self.own => {
-                            own.read_ahead(self.unshared.drain(..));
-                            (self.source.voters, self.awaited) = (None, Awaited::Nothing);
-                        }
-                        None => self.fetch_alone(number),
-                    }
-                }
-                Awaited::Alone(ref mut fetching) => {
-                    self.awaited = Awaited::Fetched(ready!(fetching.poll_unpin(context))?);
-                }
-                _ => return Poll::Ready(Ok(())),
+        if let Awaited::Alone(fetching) = &mut self.awaited {
+            self.awaited = Awaited::Fetched(ready!(fetching.poll_unpin(context))?);
+        }
+        if let Some(window) = self.window.as_mut().filter(|_| self.has_begun) {
+            window.fill();
+        }
+        while let Awaited::InWindow(number) = self.awaited
+            && self.poll_window(number, context).is_pending()
+        {
+            // It may have brought other tiles, and so have room to ask for this one.
+            if !self.window.as_mut().is_some_and(Window::fill_if_empty) {
+                return Poll::Pending;
             }
         }
+        Poll::Ready(Ok(()))
     }
 
     fn memory_bytes(&self) -> u64 {
-        if self.is_loaded {
-            return 0;
-        }
-        if let Some(relay) = &self.relay {
-            let all = self.contents.tiling.region.cells() * self.contents.dtype.size() as u64;
-            return relay.memory_bytes().min(all);
-        }
-        let Contents { dtype, tiling, .. } = &self.contents;
-        let runs = if self.own.is_some() { 0 } else { RUNS_AHEAD };
-        let cells = (runs * run_length(tiling)) as u64 * tiling.largest_tile();
-        let arrived: u64 = self.arrived.values().map(|tile| tile.len() as u64).sum();
-        self.shared_bytes + arrived + cells.min(tiling.region.cells()) * dtype.size() as u64
+        let arrived = self.arrived.values().map(|it| it.len() as u64);
+        self.window.as_ref().map_or(0, Window::memory_bytes) + arrived.sum::<u64>()
     }
 
     fn packings(&self) -> Vec<Packing> {

@@ -26,8 +26,8 @@ use tokio::{
 use super::{
     Run, Source,
     places::{Age, Places, read_index},
-    relay::spawn,
     run_length,
+    supply::spawn,
 };
 use crate::{
     local::{Peers, RowHead},

@@ -36,6 +36,11 @@ impl Run {
         self.tiles.chunks(length).map(|tiles| self.only(tiles)).collect()
     }
 
+    /// The most bytes that its cells can take.
+    pub(super) fn most_bytes(&self) -> u64 {
+        self.tiles.len() as u64 * self.part.largest_tile() * self.dtype.size() as u64
+    }
+
     fn only(&self, tiles: &[u64]) -> Self {
         Self { tiles: tiles.into(), part: self.part.clone(), ..*self }
     }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use halocline_catalog::Version;
 use halocline_core::{
-    BrickId, DType, Digest, NodeId, Peer, Region, Result, Rim, StageId, TILE_CELLS, Tiling, ensure,
+    BrickId, DType, Digest, NodeId, Peer, Region, Result, Rim, ShardId, TILE_CELLS, Tiling, ensure,
 };
 use halocline_kernels::tile;
 use halocline_store::{Buffer, Contents, Entry, Manifest};
@@ -12,22 +12,29 @@ use serde::{Deserialize, Serialize};
 /// Whole tiles in one request: a millisecond or two of work, and at most 8 MiB.
 pub const BATCH_TILES: u64 = 16;
 pub const BATCH_BYTES: u64 = BATCH_TILES * TILE_CELLS * 4;
-/// The most bytes of cells in a stretch of tiles, which voters [share](crate::sharing).
+/// The most bytes of cells in a stretch of tiles, which a pass asks for at once.
 pub const STRETCH_BYTES: u64 = 1 << 20;
 
-/// What all the voters call a stretch.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// Some tiles of a stored brick, by number.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct StretchName {
-    /// The stage that reads it.
-    pub stage: StageId,
-    /// The hash of its brick's hash and its tiles' numbers.
-    pub tiles: Digest,
+    pub shard: ShardId,
+    pub entry: Entry,
+    pub tiles: Vec<u64>,
 }
 
-impl StretchName {
-    pub fn new(stage: StageId, brick: Digest, tiles: &[u64]) -> Self {
-        Self { stage, tiles: Digest::of_value(&(brick, tiles)) }
-    }
+/// Why a node asks for a stretch.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Need {
+    /// It has no copy, or is itself the supplier.
+    Plain,
+    /// It may take the stretch, to spare its own disk. The reply has no tiles, and comes once they are
+    /// in the cache. A supplier that is far behind refuses.
+    Notice,
+    /// It takes the stretch after such a notice, if that is still in the cache.
+    Sparing,
+    /// It votes on a shard in a stripe, and the supplier is that shard's holder.
+    InStep,
 }
 
 /// What a node that lacks a striped brick must know to fetch or rebuild its tiles.

@@ -163,25 +163,19 @@ calls! {
         must_check: bool,
     } -> Vec<StoredTile> as stored_tiles, CopyBytesSent;
 
-    /// Offers to read a stretch for all its voters. The reply is the first node that offered,
-    /// unless the claimant has `failed` to get it from that one.
-    Control ClaimStretch { name: StretchName, claimant: NodeId, failed: Option<NodeId> } -> NodeId;
-
-    /// Waits until a stretch has a reader that has not `failed`, and names that node. If it is the
-    /// referee itself, the reply also waits for the read.
-    Control FindStretch { name: StretchName, failed: Option<NodeId> } -> Option<NodeId>;
-
-    /// Waits until a stretch is in its reader's memory. The reply is false if it never will be.
-    Control AwaitStretch { name: StretchName } -> bool;
-
-    /// Asks for the stored forms of a stretch's tiles, if they are still in its reader's memory.
-    Bulk TakeStretch { name: StretchName } -> Option<Vec<Bytes>> as stretch_if_any, SharedBytesSent;
-
-    /// Has a striped shard's holder give one of its voters a stretch of its source.
-    Bulk GetRelayed { run: RunId, stretch: Relayed, taker: NodeId } -> Vec<Bytes> as stretch;
-
-    /// Has a stretch's supplier read it, or do the `errand` for it, unless it is still in its memory.
-    Bulk GetPooled { run: RunId, stretch: Relayed, errand: Option<Errand> } -> Vec<Bytes> as stretch, CopyBytesSent;
+    /// Asks for the stored forms of a stretch's tiles. Their supplier reads them, or does the `errand`,
+    /// unless they are in its cache.
+    Bulk GetStretch {
+        run: RunId,
+        stretch: StretchName,
+        taker: NodeId,
+        /// The nodes for which it should keep them.
+        voters: Vec<NodeId>,
+        need: Need,
+        /// Whether other bricks wait for the taker's pass.
+        is_awaited: bool,
+        errand: Option<Errand>,
+    } -> Vec<Bytes> as stretch;
 
     /// Asks for a brick's cells at every combination of `picks`.
     Bulk GetSample { user: u64, shard: ShardId, manifest: Digest, brick: BrickId, picks: Vec<Vec<u64>> } -> EncodedCells;

@@ -62,10 +62,6 @@ pub fn stretch(tiles: &mut [Bytes]) -> Vec<&mut Bytes> {
     tiles.iter_mut().collect()
 }
 
-pub fn stretch_if_any(tiles: &mut Option<Vec<Bytes>>) -> Vec<&mut Bytes> {
-    tiles.iter_mut().flatten().collect()
-}
-
 pub fn stored_tiles(tiles: &mut [StoredTile]) -> Vec<&mut Bytes> {
     tiles.iter_mut().map(|tile| &mut tile.cells.encoded).collect()
 }

@@ -1,10 +1,7 @@
 //! What a coordinator and its workers say to each other about stripes.
 
-use halocline_core::{Digest, NodeId, ShardId, Stripe};
-use halocline_store::{
-    Entry,
-    parity::{Attestation, Imprint},
-};
+use halocline_core::{Digest, NodeId, Stripe};
+use halocline_store::parity::{Attestation, Imprint};
 use serde::{Deserialize, Serialize};
 
 /// A stripe that a stage is to make.
@@ -43,14 +40,6 @@ impl StripePlan {
     pub fn keepers(&self) -> &[NodeId] {
         &self.nodes[self.stripe.members.len()..]
     }
-}
-
-/// Some tiles of a source's brick, by number, that a holder reads for all the voters.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Relayed {
-    pub shard: ShardId,
-    pub entry: Entry,
-    pub tiles: Vec<u64>,
 }
 
 /// A keeper's word that a member has gone into a parity shard, which is whole and synced.

@@ -51,8 +51,8 @@ use crate::{
     replicator::Replicator,
     wire::{
         Assignment, EncodedCells, GetContents, GetHalo, GetImported, GetManifest, GetOpinion,
-        GetPartial, GetPooled, GetRelayed, HaloReply, HasTotal, Opinion, PackedPartial, Presence,
-        Release, Report, Vote,
+        GetPartial, GetStretch, HaloReply, HasTotal, Opinion, PackedPartial, Presence, Release,
+        Report, Vote,
     },
 };
 
@@ -143,18 +143,21 @@ impl Worker {
         served.ok_or_else(|| error!(Unavailable, "job {} has ended here", call.run.stage.job))?
     }
 
-    pub(crate) async fn serve_relayed(&self, call: GetRelayed) -> Result<Vec<Bytes>> {
-        match self.runs.wait_for(call.run).await?.feed(call.stretch.shard.index) {
-            Some(feed) => feed.take(call.stretch, call.taker).await,
-            _ => Err(error!(Unavailable, "this node does not hold that shard")),
+    pub(crate) async fn serve_stretch(&self, call: GetStretch) -> Result<Vec<Bytes>> {
+        // Only a voter is sure to get an assignment.
+        let run = match call.voters.contains(&self.local.me().id) || call.errand.is_some() {
+            true => Some(self.runs.wait_for(call.run).await?),
+            false => self.runs.get(call.run),
+        };
+        let job = call.run.stage.job;
+        let ended = || error!(Unavailable, "job {job} is not running here");
+        let run = run.ok_or_else(ended)?;
+        self.local.platform.host.reached("stretch.asked");
+        let tiles = run.until_stopped(run.give_stretch(call)).await.ok_or_else(ended)??;
+        if !tiles.is_empty() {
+            self.local.platform.host.reached("stretch.before_send");
         }
-    }
-
-    pub(crate) async fn serve_pooled(&self, call: GetPooled) -> Result<Vec<Bytes>> {
-        match self.runs.wait_for(call.run).await?.pool() {
-            Some(pool) => pool.supply(call).await,
-            None => Err(error!(Unavailable, "this node shares no reading in that job")),
-        }
+        Ok(tiles)
     }
 
     /// A keeper needs these two before it can start, by when its holder's disk has a long queue.
@@ -163,7 +166,7 @@ impl Worker {
     }
 
     pub(crate) fn fed_contents(&self, call: &GetContents) -> Option<Contents> {
-        self.runs.find_map(|run| run.feed(call.shard.index)?.contents((call.shard, call.entry)))
+        self.runs.find_map(|run| run.supply().contents((call.shard, call.entry)))
     }
 
     /// Acts as a witness: computes again what another node is about to give out.

@@ -30,11 +30,11 @@ use super::{
 };
 use crate::{
     Phase,
-    source::{Feed, Pool},
+    source::{Lockstep, Supply},
     timeouts,
     wire::{
-        Folded, Loan, Outline, Outlook, Report, RunId, Sealed, Setup, ShardTask, Spec, StripePlan,
-        TaskNumber, TaskState,
+        Folded, GetStretch, Loan, Need, Outline, Outlook, Report, RunId, Sealed, Setup, ShardTask,
+        Spec, StripePlan, TaskNumber, TaskState,
     },
 };
 
@@ -115,7 +115,10 @@ impl Run {
 
     pub fn take_outlook(&self, Outlook { slow, unkept, still_for, lost }: &Outlook) {
         self.maker.exchange().iter().for_each(|exchange| exchange.note_lost(lost));
-        unkept.iter().filter_map(|&shard| self.feed(shard)).for_each(Feed::dismiss_keepers);
+        unkept
+            .iter()
+            .filter_map(|&shard| self.context.stripes.held(shard))
+            .for_each(Lockstep::dismiss_keepers);
         slow.iter().for_each(|&node| self.context.local.peers.note_slow(node));
         self.context.progress.note_still_for(*still_for);
     }
@@ -192,17 +195,30 @@ impl Run {
         keep(&self.context, &self.maker, plan, bricks.into_values().collect()).await
     }
 
-    pub fn feed(&self, shard: u32) -> Option<&Feed> {
-        self.context.stripes.relay(shard)?.feed()
+    pub fn supply(&self) -> &Supply {
+        &self.context.supply
     }
 
-    pub fn pool(&self) -> Option<&Arc<Pool>> {
-        self.context.sources.pool.as_ref()
+    pub async fn give_stretch(&self, call: GetStretch) -> Result<Vec<Bytes>> {
+        let Context { supply, resources, .. } = &*self.context;
+        let account = match call.is_awaited {
+            true => resources.exchange_account(),
+            false => resources.output_account(),
+        };
+        let lockstep = self
+            .context
+            .stripes
+            .held(call.stretch.shard.index)
+            .filter(|_| call.need == Need::InStep);
+        supply.give(call, lockstep, account).await
     }
 
     /// The manifest of a shard that this node feeds to keepers, if it has been read.
     pub fn fed_manifest(&self, shard: ShardId, hash: Digest) -> Option<Manifest> {
-        self.feed(shard.index).and_then(|_| self.context.sources.known_manifest(shard, hash))
+        self.context
+            .stripes
+            .held(shard.index)
+            .and_then(|_| self.context.sources.known_manifest(shard, hash))
     }
 
     async fn perform(self: Arc<Self>, shard: ShardId, task: ShardTask, brake: CancellationToken) {
@@ -248,7 +264,7 @@ impl Run {
         };
         self.context.progress.note_bricks(shard.index, bricks.len());
         self.maker.choose_disk(shard, &bricks);
-        let held = self.feed(shard.index).and(self.context.stripes.of(shard.index));
+        let held = self.context.stripes.held(shard.index).and(self.context.stripes.of(shard.index));
         let lanes = held.map_or(self.context.local.workers().cores() + 3, |plan| plan.lanes);
         let at_once = held.map_or(lanes, StripePlan::bricks_at_once);
         self.maker.order(&mut bricks, lanes);
@@ -309,7 +325,6 @@ impl Run {
     pub fn stop(&self) {
         let Context { stop, local, resources, .. } = &*self.context;
         stop.cancel();
-        local.shared_reading.forget(self.context.id.stage);
         local.lifetime.merge(&resources.output_account().counts());
     }
 }

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::workers::Threads;
-use crate::{DIRECT_ALIGN, File, Priority, Stat};
+use crate::{Buffer, DIRECT_ALIGN, File, Priority, Stat};
 
 /// The most blocks that may be prefetched and not yet read. Past this, the oldest is dropped.
 const BLOCKS: usize = 64;
@@ -23,8 +23,8 @@ const BLOCKS: usize = 64;
 /// Some bytes of the file, which another thread is reading.
 struct Block {
     range: Range<u64>,
-    /// The memory, and where in it the range starts. None if the read failed.
-    bytes: OnceLock<Option<(Vec<u8>, usize)>>,
+    /// None if the read failed.
+    bytes: OnceLock<Option<Bytes>>,
 }
 
 pub(super) struct Stream {
@@ -59,39 +59,38 @@ impl Stream {
     }
 }
 
-fn read_aligned(file: &fs::File, range: &Range<u64>) -> io::Result<(Vec<u8>, usize)> {
+fn read_aligned(file: &fs::File, range: &Range<u64>) -> io::Result<Bytes> {
     let skip = (range.start % DIRECT_ALIGN as u64) as usize;
     let needed = skip + (range.end - range.start) as usize;
-    let len = needed.next_multiple_of(DIRECT_ALIGN);
-    let mut memory = vec![0; len + DIRECT_ALIGN];
-    let start = memory.as_ptr().align_offset(DIRECT_ALIGN);
-    let read = FileExt::read_at(file, &mut memory[start..][..len], range.start - skip as u64)?;
-    if read < needed {
-        Err(io::ErrorKind::UnexpectedEof.into())
-    } else {
-        Ok((memory, start + skip))
+    let mut memory = Buffer::take(needed.next_multiple_of(DIRECT_ALIGN));
+    if FileExt::read_at(file, &mut memory, range.start - skip as u64)? < needed {
+        return Err(io::ErrorKind::UnexpectedEof.into());
     }
+    Ok(memory.freeze().slice(skip..needed))
 }
 
 impl File for Stream {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        if let Some(block) = self.take(offset..offset + buffer.len() as u64)
-            && let Some((memory, start)) =
+        let wanted = offset..offset + buffer.len() as u64;
+        if let Some(block) = self.take(wanted.clone())
+            && let Some(bytes) =
                 block.bytes.get().unwrap_or_else(|| self.workers.lend_core(|| block.bytes.wait()))
         {
-            let start = start + (offset - block.range.start) as usize;
-            buffer.copy_from_slice(&memory[start..][..buffer.len()]);
+            let start = (offset - block.range.start) as usize;
+            buffer.copy_from_slice(&bytes[start..][..buffer.len()]);
             return Ok(());
         }
         // This also repeats a prefetch that has failed. The cache could hide a bad sector.
-        let (memory, start) = read_aligned(&self.direct, &(offset..offset + buffer.len() as u64))?;
-        buffer.copy_from_slice(&memory[start..][..buffer.len()]);
+        buffer.copy_from_slice(&self.read_range(wanted)?);
         Ok(())
     }
 
     fn read_range(&self, range: Range<u64>) -> io::Result<Bytes> {
-        let (memory, start) = read_aligned(&self.direct, &range)?;
-        Ok(Bytes::from(memory).slice(start..start + (range.end - range.start) as usize))
+        read_aligned(&self.direct, &range)
+    }
+
+    fn is_direct(&self) -> bool {
+        true
     }
 
     fn prefetch(&self, range: Range<u64>) {

@@ -20,7 +20,7 @@ use halocline_platform::{
 use halocline_reference::Array;
 use halocline_sim::{Client, Cluster, SHARING_SEEDS, Setup, run, run_flawed, suspects};
 use parking_lot::Mutex;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::{
     committed, cumsum, derive, messages::Tap, miscalculation::spoil_once, on_reached, play,
@@ -50,11 +50,7 @@ async fn upload_as(client: &Client<'_>, shape: [u64; 2], chunks: [u64; 2]) -> Ve
 
 /// Runs a job in which nobody may be outvoted, and says how many times it read its source.
 async fn readings(client: &Client<'_>, source: &Version) -> f64 {
-    readings_by(client, source, &json!([{"op": "abs"}])).await
-}
-
-async fn readings_by(client: &Client<'_>, source: &Version, steps: &Value) -> f64 {
-    let (_, job) = derive(client, source, steps).await;
+    let (_, job) = derive(client, source, &json!([{"op": "abs"}])).await;
     assert_eq!(job.stats.counts["disagreements"], 0);
     assert!(suspects(client).await.is_empty());
     job.stats.counts["bytes_read"] as f64 / SOURCE_BYTES as f64
@@ -153,7 +149,7 @@ fn the_stretches_of_a_brick_may_be_cut_off_at_every_point() {
 }
 
 /// Changes the tiles of a reply.
-type Flaw = fn(&mut Option<Vec<Vec<u8>>>);
+type Flaw = fn(&mut Vec<Vec<u8>>);
 
 /// A cluster whose readers do this to every stretch that they send, and a count of those.
 fn with_bad_readers(spoil: Flaw) -> (Cluster, Arc<AtomicUsize>) {
@@ -164,14 +160,13 @@ fn with_bad_readers(spoil: Flaw) -> (Cluster, Arc<AtomicUsize>) {
             return reply;
         }
         // The tiles are empty in the reply itself. Their lengths follow it, and then their bytes.
-        type Head = (u8, Option<Vec<Vec<u8>>>, Vec<usize>);
+        type Head = (u8, Vec<Vec<u8>>, Vec<usize>);
         let ((ok, _, lengths), mut cells) = postcard::take_from_bytes::<Head>(&reply).unwrap();
         let tiles = lengths.into_iter().map(|len| cells.split_off(..len).unwrap().to_vec());
-        let mut tiles = Some(Vec::from_iter(tiles));
+        let mut tiles = Vec::from_iter(tiles);
         spoil(&mut tiles);
         counter.fetch_add(1, Relaxed);
-        let empty = tiles.as_ref().map(|tiles| vec![Vec::new(); tiles.len()]);
-        let tiles = tiles.unwrap_or_default();
+        let empty = vec![Vec::new(); tiles.len()];
         let head: Head = (ok, empty, tiles.iter().map(Vec::len).collect());
         [postcard::to_stdvec(&head).unwrap(), tiles.concat()].concat().into()
     };
@@ -182,12 +177,11 @@ fn with_bad_readers(spoil: Flaw) -> (Cluster, Arc<AtomicUsize>) {
 }
 
 #[test]
-fn wrong_missing_or_evicted_tiles_cost_only_another_read() {
-    let flaws: [Flaw; 4] = [
-        |tiles| tiles.iter_mut().flatten().for_each(|tile| tile[100] ^= 1),
-        |tiles| tiles.iter_mut().flatten().for_each(|tile| tile.truncate(100)),
-        |tiles| *tiles = Some(Vec::new()),
-        |tiles| *tiles = None,
+fn wrong_or_missing_tiles_cost_only_another_read() {
+    let flaws: [Flaw; 3] = [
+        |tiles| tiles.iter_mut().for_each(|tile| tile[100] ^= 1),
+        |tiles| tiles.iter_mut().for_each(|tile| tile.truncate(100)),
+        Vec::clear,
     ];
     for flaw in flaws {
         let (cluster, spoilt) = with_bad_readers(flaw);
@@ -197,13 +191,13 @@ fn wrong_missing_or_evicted_tiles_cost_only_another_read() {
 }
 
 #[test]
-fn a_reader_or_a_referee_may_be_lost_at_any_step() {
+fn a_supplier_may_be_lost_at_any_step() {
     let losses: [fn(&Net, &Machine); 3] = [
         |_, machine| machine.power_cut(),
         |net, machine| net.wall(machine.addr()),
         |_, machine| machine.set_stalled(true),
     ];
-    let steps = ["stretch.claimed", "stretch.awaited", "stretch.before_send"];
+    let steps = ["stretch.asked", "stretch.before_send"];
     for (lose, fatal) in losses.into_iter().flat_map(|lose| steps.map(|step| (lose, step))) {
         let cluster = Cluster::new(slow_disks(Sharing::Always));
         play(&cluster, async |client, _| {
@@ -218,13 +212,6 @@ fn a_reader_or_a_referee_may_be_lost_at_any_step() {
                 }
             });
             assert!(readings(client, &source).await < 2.0);
-            // Claims are few, so the fatal one may come only in a later job.
-            for other in
-                (0..10).take_while(|_| fatal == "stretch.claimed" && count.load(Relaxed) <= 20)
-            {
-                let steps = json!([{"op": "add", "other": other}]);
-                assert!(readings_by(client, &source, &steps).await < 2.0);
-            }
             assert!(sent_since.load(Relaxed) > 20, "the others go on sharing");
             cluster.net.heal();
             for (node, machine) in cluster.machines.iter().enumerate() {

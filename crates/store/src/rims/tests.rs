@@ -8,7 +8,7 @@ use halocline_platform::{
 };
 
 use super::*;
-use crate::{Draft, Entry, Inheritance, Key, Reach};
+use crate::{Draft, Entry, Inheritance, Key};
 
 struct Bench {
     machine: Machine,
@@ -88,7 +88,7 @@ async fn a_rim_follows_its_tiles_into_layers_and_links() {
     assert_eq!(store.survey().unwrap().len(), 2, "the scrub reads only the brick and its layer");
 
     let (rim, names) = (store.rim(shard(3), &linked, |_| true), bench.names());
-    let slices = rim.stretch(store, &names, account.clone()).unwrap().read(Reach::Exact).unwrap();
+    let slices = rim.stretch(store, &names, account.clone()).unwrap().read().unwrap();
     for (name @ (side, tile), encoded) in names.iter().zip(slices) {
         let region = side.of(&tiling.tile(tile));
         let expected = cells(&region, if region.0[0].end == 2048 { 2 } else { 1 });

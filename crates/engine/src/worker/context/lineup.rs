@@ -1,7 +1,7 @@
 //! The order in which a node's bricks get their turns.
 //!
 //! Every node takes the first brick of each of its shards, then the second of each, and so on. A
-//! brick's voters therefore come to it at about the same time, and can [share](crate::sharing) its
+//! brick's voters therefore come to it at about the same time, and can share its
 //! reading. A brick that is not ready holds up no other.
 
 use std::collections::BTreeMap;
@@ -26,7 +26,7 @@ impl Lineup {
         self.places.lock().extend(bricks.iter().copied().zip((0..).map(|before| (before, shard))));
     }
 
-    pub fn place(&self, brick: BrickId) -> Option<Place> {
+    fn place(&self, brick: BrickId) -> Option<Place> {
         self.places.lock().get(&brick).copied()
     }
 

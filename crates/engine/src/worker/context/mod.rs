@@ -12,7 +12,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use halocline_core::{BrickId, Choice, Counter, Peer, Placement, Result, ensure};
-use halocline_platform::{Account, Priority, Stopwatch};
+use halocline_platform::{Priority, Stopwatch};
 use tokio_util::sync::CancellationToken;
 
 pub use self::{
@@ -27,7 +27,7 @@ use crate::{
     crosscheck::Author,
     local::LocalNode,
     replicator::Restorer,
-    sharing::{Scheduler, Voters},
+    source::{Supply, Voters},
     wire::{RunId, Setup, Spec, Subject, stage_bytes},
 };
 
@@ -38,7 +38,7 @@ pub struct Context {
     pub routes: Routes,
     pub sources: Sources,
     pub stripes: Stripes,
-    pub scheduler: Scheduler,
+    pub supply: Arc<Supply>,
     pub restorer: Restorer,
     pub resources: Resources,
     pub progress: RunProgress,
@@ -70,19 +70,12 @@ impl Context {
         let priority = Priority::of_job(bytes, most_left);
         let resources = Resources::new(local.clone(), id, spec, priority, &stopwatch);
         let account = resources.output_account();
-        let sources = Sources::new(&local, id, &plan, placement.nodes(), spec, account);
+        let sources = Sources::new(&local, &plan, placement.nodes(), spec, account);
         Self {
-            stripes: Stripes::new(
-                &local,
-                id,
-                &spec.stripes,
-                &placement,
-                sources.bricks_a_node,
-                account,
-            ),
+            stripes: Stripes::new(&local, &spec.stripes, &placement),
+            supply: Supply::new(&local, id, placement.nodes(), sources.bricks_a_node).into(),
             sources,
             routes: Routes::new(local.clone(), plan.layout().clone(), placement),
-            scheduler: Scheduler::new(&local, id.stage),
             restorer: Restorer::new(&local, account, spec.reuse),
             sent_spec,
             bytes,
@@ -116,10 +109,11 @@ impl Context {
         nodes
     }
 
-    /// Those with whom this node may share the reading of a brick.
-    pub fn voters(&self, brick: BrickId, account: &Account) -> Option<Arc<Voters>> {
-        let (nodes, place) = (self.routes.replicas(brick), self.resources.place(brick));
-        Voters::new(&self.scheduler, nodes, place, account)
+    /// Those with whom this node may share the reading of a brick. None if the job is too small.
+    pub fn voters(&self, brick: BrickId) -> Option<Voters> {
+        let priority = self.resources.output_account().priority();
+        let voters = || Voters::new(&self.supply, self.routes.replicas(brick));
+        self.local.settings.sharing.covers(priority).then(voters)
     }
 
     /// Does some work on a core, ahead of the run's own bricks because other nodes wait for it.

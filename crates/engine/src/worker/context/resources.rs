@@ -88,11 +88,6 @@ impl Resources {
         }
     }
 
-    /// A brick's place in the [`Lineup`].
-    pub fn place(&self, brick: BrickId) -> Option<(usize, u32)> {
-        self.lineup.place(brick)
-    }
-
     /// Waits for a turn at computing one of the output's bricks, in the order of the [`Lineup`].
     pub async fn brick_turn(&self, brick: BrickId) -> SemaphorePermit<'_> {
         self.lineup.in_order(brick, || self.output_turn()).await

@@ -3,7 +3,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, Weak},
+    sync::Arc,
 };
 
 use halocline_core::{BrickId, Digest, Layout, Peer, Result, ShardId, StageId, Stored, error};
@@ -14,9 +14,8 @@ use tokio::sync::OnceCell;
 
 use crate::{
     local::LocalNode,
-    sharing::Voters,
-    source::{LoadedBrick, OpenBrick, Pool, Source},
-    wire::{Loan, RunId, SourceShard, Spec},
+    source::{OpenBrick, Source, Voters},
+    wire::{Loan, SourceShard, Spec},
     worker::plan::StagePlan,
 };
 
@@ -65,27 +64,20 @@ pub struct Sources {
     account: Account,
     /// By array and shard, for the shards that this node stores or works on.
     manifests: Mutex<BTreeMap<(Stored, u32), Arc<LazyManifest>>>,
-    /// The bricks whose tiles are in memory, for as long as somebody holds them.
-    loaded: Mutex<BTreeMap<(Stored, BrickId), Weak<LoadedBrick>>>,
     /// About how many bricks each node reads. The store uses it to decide what is worth caching.
     pub bricks_a_node: u64,
-    /// None unless the stage reads or makes stripes, and may share its reading.
-    pub pool: Option<Arc<Pool>>,
 }
 
 impl Sources {
     /// The sources of a stage that runs on these `nodes`.
     pub fn new(
         local: &LocalNode,
-        run: RunId,
         plan: &StagePlan,
         nodes: &[Peer],
         spec: &Spec,
         account: &Account,
     ) -> Self {
         let bricks = plan.layout().positions(&plan.stage().extent()).cells();
-        let has_stripes = !(spec.striped.is_empty() && spec.stripes.is_empty());
-        let is_pooled = has_stripes && local.settings.sharing.covers(account.priority());
         let bricks_a_node = bricks * u64::from(local.catalog.copies()) / nodes.len().max(1) as u64;
         Self {
             local: local.clone(),
@@ -94,9 +86,7 @@ impl Sources {
             striped: spec.striped.clone(),
             account: account.clone(),
             manifests: Mutex::default(),
-            loaded: Mutex::default(),
             bricks_a_node,
-            pool: is_pooled.then(|| Pool::new(local, run, nodes, bricks_a_node, account).into()),
         }
     }
 
@@ -144,22 +134,16 @@ impl Sources {
         &self,
         array: Stored,
         brick: BrickId,
-        voters: Option<Arc<Voters>>,
+        voters: Option<Voters>,
         account: &Account,
     ) -> Result<OpenBrick> {
         let manifest = self.manifest(array, brick)?;
-        if let Some(loaded) = self.loaded.lock().get(&(array, brick)).and_then(Weak::upgrade) {
-            return Ok(loaded.open(self.source(&manifest, account)));
-        }
         let entry = self.find(&manifest, brick).await?.entry;
-        self.source(&manifest, account).shared_with(voters).open(entry).await
-    }
-
-    /// Has later passes over a brick use these tiles.
-    pub fn note_loaded(&self, array: Stored, brick: BrickId, tiles: &Arc<LoadedBrick>) {
-        let mut loaded = self.loaded.lock();
-        loaded.retain(|_, it| it.strong_count() > 0);
-        loaded.insert((array, brick), Arc::downgrade(tiles));
+        let source = self.source(&manifest, account).shared_with(voters);
+        match source.open_if_pinned(entry) {
+            Some(brick) => Ok(brick),
+            None => source.open(entry).await,
+        }
     }
 
     /// Where a shard's bytes are to be had.
@@ -168,7 +152,6 @@ impl Sources {
         let source = Source::new(&self.local, manifest.shard, &lenders, account);
         source
             .held(lenders.is_empty())
-            .pooled(self.pool.clone())
             .among(self.bricks_a_node)
             .striped(self.is_striped(manifest.shard.stage))
     }

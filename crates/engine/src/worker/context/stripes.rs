@@ -3,12 +3,11 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use halocline_core::{NodeId, Placement, Result};
-use halocline_platform::Account;
 
 use crate::{
     local::LocalNode,
-    source::{Feed, Holder, Lane, Pace, Relay, Turns},
-    wire::{RunId, StripePlan},
+    source::{Lane, Lockstep, Pace, Turns},
+    wire::StripePlan,
 };
 
 /// The stretches that a keeper asks for at once. That is half of what its passes have room for, so a
@@ -16,23 +15,17 @@ use crate::{
 const TAKES_A_LANE: usize = 16;
 
 /// Both maps are by member. A stripe that has dissolved is still listed.
-#[derive(Default)]
 pub struct Stripes {
+    me: NodeId,
     plans: BTreeMap<u32, Arc<StripePlan>>,
     /// For those of which this node is the holder or a keeper.
-    relays: BTreeMap<u32, Arc<Relay>>,
+    locksteps: BTreeMap<u32, Arc<Lockstep>>,
 }
 
 impl Stripes {
-    pub fn new(
-        local: &LocalNode,
-        run: RunId,
-        plans: &[StripePlan],
-        sources: &Placement,
-        bricks_a_node: u64,
-        account: &Account,
-    ) -> Self {
-        let mut stripes = Self::default();
+    pub fn new(local: &LocalNode, plans: &[StripePlan], sources: &Placement) -> Self {
+        let mut stripes =
+            Self { me: local.me().id, plans: BTreeMap::new(), locksteps: BTreeMap::new() };
         let lanes = plans.iter().map(|plan| plan.lanes).max().unwrap_or(0);
         let disk = Turns::new(local.workers().reads());
         let link = Turns::new(TAKES_A_LANE * lanes);
@@ -40,18 +33,16 @@ impl Stripes {
             for (place, &index) in plan.stripe.members.iter().enumerate() {
                 stripes.plans.insert(index, plan.clone());
                 let (node, bytes) = (plan.nodes[place], plan.source_bytes[place]);
-                let holder = if node == local.me().id {
-                    let pace = Pace::new(&disk, bytes);
-                    let feed =
-                        Feed::new(local, plan.keepers(), plan.lanes, pace, bricks_a_node, account);
-                    Some(Holder::Here(feed.into()))
+                let (holder, turns) = if node == local.me().id {
+                    (Some(local.me().clone()), &disk)
                 } else if plan.keepers().contains(&local.me().id) {
-                    let peer = sources.replicas(index).into_iter().find(|it| it.id == node);
-                    peer.map(|peer| Holder::There { run, peer, pace: Pace::new(&link, bytes) })
+                    (sources.replicas(index).into_iter().find(|it| it.id == node), &link)
                 } else {
-                    None
+                    continue;
                 };
-                stripes.relays.extend(holder.map(|it| (index, Relay::new(it, plan.lanes).into())));
+                let pace = Pace::new(turns, bytes);
+                let lockstep = holder.map(|it| Lockstep::new(it, plan.keepers(), plan.lanes, pace));
+                stripes.locksteps.extend(lockstep.map(|it| (index, it.into())));
             }
         }
         stripes
@@ -71,18 +62,23 @@ impl Stripes {
         self.plans.len()
     }
 
-    /// Prepares one of a shard's bricks. If the shard has a relay, it also [gets a lane](Relay::enter).
+    /// Prepares one of a shard's bricks. If its voters keep in step, it also [gets a lane](Lockstep::enter).
     pub async fn enter<T>(
         &self,
         shard: u32,
         preparing: impl Future<Output = Result<T>>,
     ) -> Result<(Option<Lane>, T)> {
-        let Some(relay) = self.relay(shard) else { return Ok((None, preparing.await?)) };
-        let (lane, prepared) = relay.enter(preparing).await;
+        let Some(lockstep) = self.lockstep(shard) else { return Ok((None, preparing.await?)) };
+        let (lane, prepared) = lockstep.enter(preparing).await;
         Ok((Some(lane), prepared?))
     }
 
-    pub fn relay(&self, shard: u32) -> Option<&Arc<Relay>> {
-        self.relays.get(&shard)
+    /// None unless this node is the shard's holder.
+    pub fn held(&self, shard: u32) -> Option<&Lockstep> {
+        self.lockstep(shard).filter(|it| it.holder.id == self.me).map(AsRef::as_ref)
+    }
+
+    pub fn lockstep(&self, shard: u32) -> Option<&Arc<Lockstep>> {
+        self.locksteps.get(&shard)
     }
 }

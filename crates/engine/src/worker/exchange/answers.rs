@@ -10,6 +10,7 @@ use super::{
     memo::{Memo, Pending, Until, Weigh},
     rims::{FoundRim, HeldHalo, RimId, Want},
 };
+use crate::source::Pinned;
 use crate::{
     crosscheck::Role,
     wire::{HaloTimes, Partial, Portion, RunId, StoredTile, Subject, Term, Tree},
@@ -74,7 +75,7 @@ pub enum Answer {
     Partial(Partial),
     Boundary(Arc<Boundary>),
     Finding(Finding),
-    TableTiles(Arc<[StoredTile]>),
+    TableTiles(Arc<Pinned>),
     FoundRim(Arc<FoundRim>),
     AgreedRim(Option<Digest>),
     Halo(Arc<HeldHalo>),
@@ -114,7 +115,7 @@ impl Weigh for Answer {
             Self::Partial(partial) => partial.lanes.iter().map(|lane| lane.len()).sum(),
             Self::Boundary(boundary) => boundary.bytes(),
             Self::Finding(_) | Self::AgreedRim(_) => 0,
-            Self::TableTiles(tiles) => tiles.iter().map(tile_bytes).sum(),
+            Self::TableTiles(tiles) => tiles.memory_bytes(),
             Self::FoundRim(rim) => rim.bytes,
             Self::Halo(held) => held.reply.cells.iter().flatten().map(tile_bytes).sum(),
         };
@@ -215,9 +216,9 @@ impl Answers {
     pub async fn table_tiles(
         &self,
         name: Digest,
-        make: BoxFuture<'static, Result<Vec<StoredTile>>>,
-    ) -> Result<Arc<[StoredTile]>> {
-        let make = make.map_ok(|tiles| Answer::TableTiles(tiles.into())).boxed();
+        make: BoxFuture<'static, Result<Arc<Pinned>>>,
+    ) -> Result<Arc<Pinned>> {
+        let make = make.map_ok(Answer::TableTiles).boxed();
         match self.get(Question::TableTiles(name), make).await? {
             Answer::TableTiles(tiles) => Ok(tiles),
             _ => unreachable!("a question about a table is answered with its tiles"),

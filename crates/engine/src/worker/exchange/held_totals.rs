@@ -58,7 +58,7 @@ impl Exchange {
     /// None unless this node is to find the brick's total while it makes the output.
     fn held_totals_for(self: &Arc<Self>, brick: BrickId) -> Option<&HeldTotals> {
         let held = self.held_totals.as_ref()?;
-        self.context.stripes.relay(self.plan.layout().shard_of(brick))?.feed()?;
+        self.context.stripes.held(self.plan.layout().shard_of(brick))?;
         self.plan.cells_made(self.plan.root(), brick).ok()?;
         let (_, role) = ScanOperator::new(self, held.scan).part_in_total(brick)?;
         (role == Role::Author && self.reuse.previous_output(brick).is_none()).then_some(held)

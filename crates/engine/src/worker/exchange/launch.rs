@@ -85,9 +85,9 @@ impl Exchange {
                 (Action::Read(_), _) => {
                     Input::Stored(Box::new(bricks.remove(&operator).expect("it is open")))
                 }
-                (Action::Gather(gather), _) => {
-                    Input::Table(self.tables.fetch(operator, gather, &demand.cells, account).await?)
-                }
+                (Action::Gather(gather), _) => Input::Table(
+                    self.tables.fetch((brick, operator), gather, &demand.cells, account).await?,
+                ),
                 (Action::Map(_) | Action::Run(_) | Action::Lines(_) | Action::Blocks(_), _) => {
                     Input::Nothing
                 }

@@ -1,9 +1,9 @@
 //! One reading of a brick for all its passes, in a large scan that uses the tree.
 //!
 //! A node's bricks stand in one *queue* across all its shards, in the scan's direction. Those at its
-//! head are *loaded*: their stored tiles stay in memory until the output is made, and serve any
+//! head are *loaded*: their stored tiles are pinned in the cache until the output is made, and serve any
 //! total, witness or boundary meanwhile. Every node has the same order, so a brick's voters load it
-//! at about the same time, and [share](crate::sharing) that reading.
+//! at about the same time, and share that reading.
 //!
 //! A summary of a brick that is further back waits for it, but only while this node has *work*: a
 //! brick that is being read, or an output that has all its inputs. Neither waits for a summary, so
@@ -18,7 +18,7 @@ use std::{
 };
 
 use futures::{FutureExt, future::try_join_all};
-use halocline_core::{Action, BrickId, Region, Result, Scan, Stored};
+use halocline_core::{Action, BrickId, Region, Result, Scan};
 use halocline_store::Brick;
 use tokio::{
     sync::{OnceCell, Semaphore, watch},
@@ -28,7 +28,7 @@ use tokio::{
 use super::summaries::grace;
 use crate::{
     local::{Reservation, Sharing},
-    source::{LoadedBrick, OpenBrick},
+    source::{OpenBrick, Pinned},
     timeouts,
     worker::{context::Context, plan::FormulaPlan},
 };
@@ -87,7 +87,7 @@ impl Drop for Mark {
 /// One of the output's bricks at the head of the queue. It leaves when this is dropped.
 pub struct Ticket<'a> {
     queue: &'a BrickQueue,
-    _loaded: Option<(Vec<Arc<LoadedBrick>>, Reservation)>,
+    _loaded: Option<(Vec<Arc<Pinned>>, Reservation)>,
     queued: Mark,
 }
 
@@ -99,7 +99,7 @@ impl Ticket<'_> {
 }
 
 /// A stored brick, and the cells of it that a formula reads.
-type Read = (Stored, OpenBrick, Region);
+type Read = (OpenBrick, Region);
 
 impl BrickQueue {
     /// None unless a scan crosses bricks, and the work is large.
@@ -174,9 +174,8 @@ impl BrickQueue {
         }
         let account = context.resources.output_account();
         let open = |(array, cells)| async move {
-            let opening =
-                context.sources.open(array, brick, context.voters(brick, account), account);
-            Ok((array, opening.await?, cells))
+            let opening = context.sources.open(array, brick, context.voters(brick), account);
+            Ok((opening.await?, cells))
         };
         try_join_all(wanted.into_iter().map(open)).await
     }
@@ -186,7 +185,7 @@ impl BrickQueue {
         let look = || async {
             let reads = self.open(brick).await.unwrap_or_default();
             let is_cold =
-                move || reads.iter().any(|it| !it.1.own().is_some_and(Brick::seems_cached));
+                move || reads.iter().any(|it| !it.0.own().is_some_and(Brick::seems_cached));
             let local = &self.context.local;
             let is_cold =
                 local.workers().io(is_cold).await || local.settings.sharing == Sharing::Always;
@@ -221,27 +220,25 @@ impl BrickQueue {
         brick: BrickId,
         is_summarised: bool,
         roomless: Mark,
-    ) -> Option<(Vec<Arc<LoadedBrick>>, Reservation)> {
+    ) -> Option<(Vec<Arc<Pinned>>, Reservation)> {
         let rank = roomless.rank;
         let opening = self.mark(rank, |it| &mut it.working);
         let reads = self.open(brick).await.ok()?;
         drop(opening);
-        if !is_summarised && reads.iter().all(|(_, source, _)| source.is_read_alone()) {
+        if !is_summarised && reads.iter().all(|(source, _)| source.is_read_alone()) {
             return None;
         }
-        let bytes = reads.iter().map(|(_, source, cells)| source.stored_bytes(cells)).sum();
+        let bytes = reads.iter().map(|(source, cells)| source.stored_bytes(cells)).sum();
         let room = self.make_room(rank, bytes).await?;
         let _working = self.mark(rank, |it| &mut it.working);
         let _turn = self.loads.acquire().await;
         drop(roomless);
-        if self.is_reading_cheap() && reads.iter().all(|(_, source, _)| source.own().is_some()) {
+        if self.is_reading_cheap() && reads.iter().all(|(source, _)| source.own().is_some()) {
             return None;
         }
         let mut loaded = Vec::new();
-        for (array, source, cells) in reads {
-            let tiles = source.load(&cells, self.plan.time_axis()).await.ok()?;
-            self.context.sources.note_loaded(array, brick, &tiles);
-            loaded.push(tiles);
+        for (source, cells) in reads {
+            loaded.push(source.pin(&cells, self.plan.time_axis()).await);
         }
         Some((loaded, room))
     }

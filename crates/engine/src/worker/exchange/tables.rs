@@ -1,52 +1,30 @@
 //! Getting hold of the cells that a brick takes from an array on another grid, or from the plan.
 //!
-//! A table's tiles are read from this node's disk if they are there. Others are fetched before the
-//! pass, once for all of this node's bricks that take them, and stay compressed until they are needed.
+//! A table's tiles are read from this node's disk if they are there. Others come from the supply
+//! before the pass, once for all of this node's bricks that take them, and stay compressed until they
+//! are needed. Those of a brick's voters that lack them share one reading.
 
-use std::{ops::Range, sync::Arc, task::Poll};
+use std::{ops::Range, sync::Arc};
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use halocline_core::{
-    Action, BrickId, Choice, DType, Digest, Gather, Index, Region, Result, Table, Taken, Tiling,
-    error,
+    Action, BrickId, Choice, Digest, Gather, Index, Region, Result, Table, Taken, Tiling, error,
 };
 use halocline_pass::{TablePart, TileSource};
 use halocline_platform::Account;
-use halocline_store::Buffer;
 use tokio::sync::Semaphore;
 
 use super::answers::Answers;
 use crate::{
-    source::{OpenBrick, Run, Source, run_length},
-    wire::{Kept, Named, StoredTile},
+    source::{OpenBrick, Source},
+    wire::{Kept, Named},
     worker::{context::Context, plan::FormulaPlan},
 };
 
-/// Requests that one brick keeps in flight, for each of a table's bricks and over all of them.
+/// The bricks of a table that one brick gets at once.
 const AT_ONCE: usize = 4;
 /// Going through this many places takes less time than waiting for a turn on a busy core.
 const FEW_PLACES: usize = 1024;
-
-/// Tiles that another node has sent, in C order.
-struct FetchedTiles {
-    dtype: DType,
-    positions: Region,
-    /// The place of each among the `positions`.
-    numbers: Vec<u64>,
-    tiles: Arc<[StoredTile]>,
-}
-
-impl TileSource for FetchedTiles {
-    fn read(&mut self, position: &[u64], part: &Region, cells: &mut Buffer) -> Poll<Result<()>> {
-        let place = self.numbers.binary_search(&self.positions.place(position));
-        let tile = &self.tiles[place.expect("each tile that is taken was fetched")];
-        tile.cells.unpack(self.dtype, &tile.region, cells)?;
-        if tile.region != *part {
-            *cells = halocline_pass::cut(&tile.region, cells, part, self.dtype);
-        }
-        Poll::Ready(Ok(()))
-    }
-}
 
 #[derive(Clone)]
 pub struct Tables {
@@ -105,10 +83,10 @@ impl Tables {
         layout.bricks(&taken.bounds).filter(is_elsewhere).filter_map(fetched).sum()
     }
 
-    /// Gets all that some of a gather's cells take of its table.
+    /// Gets all that some of a gather's cells take of its table, for a pass over the brick `taker`.
     pub async fn fetch(
         &self,
-        operator: usize,
+        (taker, operator): (BrickId, usize),
         gather: &Gather,
         cells: &Region,
         account: &Account,
@@ -135,7 +113,7 @@ impl Tables {
         let get = |brick| async move {
             Result::<_>::Ok((
                 brick,
-                self.part(table, brick, (gather, taken), dtype, account).await?,
+                self.part(table, brick, (gather, taken), taker, account).await?,
             ))
         };
         let parts = stream::iter(bricks).map(get).buffer_unordered(AT_ONCE).try_collect().await?;
@@ -156,7 +134,7 @@ impl Tables {
         Kept { cells, layout, region, located }: &Kept,
         brick: BrickId,
         (gather, taken): (&Gather, &Arc<Taken>),
-        dtype: DType,
+        taker: BrickId,
         account: &Account,
     ) -> Result<TablePart> {
         let shard = cells.shard(layout.shard_of(brick));
@@ -194,22 +172,14 @@ impl Tables {
         // Only a whole tile has a hash that its sender did not make.
         let (all, wanted) = (stored.positions(), tiling.positions());
         let tiles = numbers.iter().map(|&number| all.place(&wanted.point(number))).collect();
+        let voters = self.context.voters(taker).map(|it| it.lacking(&replicas));
+        let shared = source.clone().shared_with(voters);
         let fetching = async move {
-            let (source, length) = (&source, run_length(&stored));
-            let entry = source.manifest(manifest).await?.entry(brick)?;
-            let contents = Arc::new(source.open(entry).await?.contents().clone());
-            let is_meant = move |tile: &StoredTile, _: &[u8]| {
-                let position = contents.tiling.touching(&tile.region).point(0);
-                tile.cells.hash == contents.tile_hash(&position)
-            };
-            let all = Run { brick: Named::Entry(entry), dtype, part: stored, tiles };
-            let (runs, is_meant) = (stream::iter(all.split(length)), &is_meant);
-            let fetch = |run: Run| async move { source.read_checked(&run, is_meant.clone()).await };
-            runs.map(fetch).buffered(AT_ONCE).try_concat().await
+            let entry = shared.manifest(manifest).await?.entry(brick)?;
+            Ok(shared.open(entry).await?.load(tiles).await)
         };
         let tiles = self.answers.table_tiles(name, fetching.boxed()).await?;
-        let tiles = FetchedTiles { dtype, positions: tiling.positions(), numbers, tiles };
-        Ok(TablePart { tiling, tiles: Box::new(tiles) })
+        Ok(TablePart { tiling, tiles: Box::new(source.open_pinned(tiles)) })
     }
 }
 

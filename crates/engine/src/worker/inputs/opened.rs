@@ -20,7 +20,7 @@ impl Opened {
     /// Gets each stored brick's index, but none of its tiles.
     pub async fn new(inputs: BrickInputs, context: &Context, account: &Account) -> Result<Self> {
         let (mut opening, brick) = (Vec::new(), inputs.brick);
-        let voters = context.voters(brick, account);
+        let voters = context.voters(brick);
         for &operator in inputs.parts.keys() {
             if let Action::Read(array) = inputs.plan.operator(operator).action {
                 let open = context.sources.open(array, brick, voters.clone(), account);

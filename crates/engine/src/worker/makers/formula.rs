@@ -18,7 +18,7 @@ use crate::{
     Phase,
     local::{Producer, Reservation, Row},
     replicator::Copy,
-    source::Lane,
+    source::{Lane, Voters},
     worker::{
         balance::PendingTerm,
         context::{Context, Made, Origin},
@@ -156,7 +156,7 @@ impl FormulaMaker {
 
     async fn take_place(&self, brick: BrickId) -> Place<'_> {
         let column_turn = self.exchange.column_turn(brick).await;
-        // The voters of a striped shard keep to its relay's order, and not to the queue's.
+        // The voters of a striped shard keep to their own order, and not to the queue's.
         if self.context.stripes.of(self.plan.layout().shard_of(brick)).is_some() {
             return Place { column_turn, ..Place::default() };
         }
@@ -180,10 +180,11 @@ impl FormulaMaker {
         kept: Option<Inheritance>,
         scans: &[usize],
     ) -> Result<(Output, Vec<PromisedTotal>)> {
-        let Context { local, plan, stripes, .. } = &*self.context;
-        let relay = stripes.relay(plan.layout().shard_of(opened.inputs.brick()));
-        if let (Some(relay), Purpose::Output(_)) = (relay, &purpose) {
-            opened.bricks.values_mut().for_each(|brick| brick.take_from(relay.clone()));
+        let Context { local, plan, stripes, supply, .. } = &*self.context;
+        let lockstep = stripes.lockstep(plan.layout().shard_of(opened.inputs.brick()));
+        if let (Some(lockstep), Purpose::Output(_)) = (lockstep, &purpose) {
+            let voters = Voters::in_step(supply, lockstep);
+            opened.bricks.values_mut().for_each(|brick| brick.read_with(voters.clone()));
         }
         let mut totals = ScanTotals::of(&opened.inputs);
         let promised =

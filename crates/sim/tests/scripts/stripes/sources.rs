@@ -86,7 +86,7 @@ fn a_stalled_holders_shards_are_rebuilt_once_for_all_their_voters() {
             cluster.machines[holder].set_stalled(true);
             let sent = count(client, &source, &cumsum(), "copy_bytes_sent").await;
             cluster.machines[holder].set_stalled(false);
-            assert!(expected.contains(&sent), "{sent}");
+            assert!(expected.contains(&sent), "{sharing:?}: {sent}");
         });
     }
 }
@@ -99,7 +99,7 @@ fn a_holder_or_a_proxy_may_lose_power_while_it_supplies() {
             let (source, _) = striped_source(client).await;
             let count = Arc::new(AtomicUsize::new(0));
             on_reached(&cluster, move |machine, step| {
-                if step == "stretch.pooled" && fatal.contains(&count.fetch_add(1, Relaxed)) {
+                if step == "stretch.before_send" && fatal.contains(&count.fetch_add(1, Relaxed)) {
                     machine.power_cut();
                 }
             });

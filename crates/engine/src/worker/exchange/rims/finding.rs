@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use halocline_core::{BrickId, Digest, Region, Result, Tiling, error};
 use halocline_pass::TileSource;
-use halocline_store::{Buffer, Reach, RimCutter, SliceName, Slices, StoredRim};
+use halocline_store::{Buffer, RimCutter, SliceName, Slices, StoredRim};
 
 use super::ArrayRims;
 use crate::{
@@ -94,7 +94,7 @@ impl ArrayRims {
         let surveying = self.exchange.context.local.store.blocking(move |store| {
             let brick = opened.bricks.remove(&read).expect("it is open");
             let is_trusted = |job| !exchange.crosscheck.is_suspect() && !exchange.reuse.doubts(job);
-            // A brick that has been loaded has no file open.
+            // A brick that is pinned has no file open.
             let reopened = (brick.own().is_none() && store.has(shard, entry))
                 .then(|| store.brick(shard, entry, exchange.context.resources.exchange_account()));
             let reopened = reopened.and_then(Result::ok);
@@ -226,7 +226,7 @@ impl ArrayRims {
             let (store, rim) = (&context.local.store, stored.clone());
             let account = context.resources.exchange_account().clone();
             let opening = store.blocking(move |store| rim.stretch(store, &on_disk, account));
-            let reading = store.read_stretch(opening.await.ok()?.into(), Reach::Exact);
+            let reading = store.read_stretch(opening.await.ok()?);
             read = reading.await.ok()?.into_iter();
         }
         let slice = |name: &SliceName| {

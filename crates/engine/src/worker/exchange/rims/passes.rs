@@ -102,7 +102,11 @@ impl<'a> RimPasses<'a> {
                 (Action::Gather(gather), _) => {
                     let (demand, account) =
                         (builder.demand(operator, &cells), context.resources.exchange_account());
-                    Input::Table(tables.fetch(operator, gather, &demand.cells, account).await?)
+                    Input::Table(
+                        tables
+                            .fetch((inputs.brick(), operator), gather, &demand.cells, account)
+                            .await?,
+                    )
                 }
                 (Action::Scan(scan), Supplied::Carry(carry)) => {
                     let carry = ScanOperator::new(self.exchange, operator)

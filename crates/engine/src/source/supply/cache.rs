@@ -1,0 +1,237 @@
+//! A node's one cache of stored tiles, for all its jobs.
+//!
+//! It keeps a stretch until all the voters that were named have taken it. Nothing waits for room: when
+//! the cache is full, the oldest stretch goes, unless its voters keep in [step](super::Lockstep), which
+//! bounds how many they have. A whole brick can also be *pinned*, in memory that its
+//! holder has reserved.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, Weak},
+};
+
+use bytes::Bytes;
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Shared, ready},
+};
+use halocline_core::{Digest, NodeId, Result, ShardId};
+use halocline_store::{Contents, Entry};
+use parking_lot::Mutex;
+
+use super::BrickName;
+use crate::{
+    local::Memory,
+    wire::{GetStretch, Need, RunId, StretchName},
+};
+
+/// What an entry takes besides its tiles.
+const ENTRY_BYTES: u64 = 1024;
+/// The part of its room that may have been read ahead of this node's own passes.
+const MOST_AHEAD: f64 = 0.4;
+
+/// A stretch's tiles, which may still be on their way.
+pub type Tiles = Shared<BoxFuture<'static, Result<Vec<Bytes>>>>;
+
+/// Some of a brick's stored tiles, by number. They are unchecked, and any that could not be had are
+/// empty. Once [pinned](Cache::pin), they stay in the cache for as long as this is held.
+pub struct Pinned {
+    pub entry: Entry,
+    pub contents: Contents,
+    pub tiles: BTreeMap<u64, Bytes>,
+}
+
+impl Pinned {
+    pub fn memory_bytes(&self) -> usize {
+        let tiles = self
+            .tiles
+            .iter()
+            .map(|(number, tile)| size_of_val(number) + size_of_val(tile) + tile.len());
+        size_of_val(&self.contents.tiles[..]) + tiles.sum::<usize>()
+    }
+}
+
+pub struct Cache {
+    state: Mutex<State>,
+    /// The room that it has however much memory is reserved, and the most that it takes.
+    least_bytes: u64,
+    most_bytes: u64,
+}
+
+/// A stretch's shard, and the hash of the rest of its name.
+type Key = (ShardId, Digest);
+
+#[derive(Default)]
+struct State {
+    kept: BTreeMap<Key, Kept>,
+    /// Those that may be pushed out.
+    by_age: BTreeMap<u64, Key>,
+    inserted: u64,
+    bytes: u64,
+    /// By brick and job.
+    pinned: BTreeMap<(BrickName, u64), Weak<Pinned>>,
+}
+
+struct Kept {
+    tiles: Tiles,
+    /// The voters that have yet to take it, by their run and whether they keep in step.
+    takers: BTreeMap<(RunId, bool), BTreeSet<NodeId>>,
+    serial: u64,
+    bytes: u64,
+}
+
+fn key(StretchName { shard, entry, tiles }: &StretchName) -> Key {
+    (*shard, Digest::of_value(&(entry.hash, tiles)))
+}
+
+impl Cache {
+    pub fn new(memory_bytes: u64) -> Self {
+        let [least_bytes, most_bytes] = [1, 3].map(|sixteenths| memory_bytes / 16 * sixteenths);
+        Self { state: Mutex::default(), least_bytes, most_bytes }
+    }
+
+    /// Gives a caller its stretch, if that is here or on its way.
+    pub fn find(&self, call: &GetStretch) -> Option<Tiles> {
+        self.state.lock().take(call)
+    }
+
+    /// As [`Self::find`], but it will `start` to get a stretch that is not, of about so many bytes.
+    pub fn get(
+        &self,
+        call: &GetStretch,
+        bytes: u64,
+        memory: &Memory,
+        start: impl FnOnce() -> BoxFuture<'static, Result<Vec<Bytes>>>,
+    ) -> Tiles {
+        let room = self.room(memory);
+        let mut state = self.state.lock();
+        state.take(call).unwrap_or_else(|| {
+            let tiles = start().shared();
+            state.insert(call, tiles.clone(), bytes + ENTRY_BYTES);
+            state.shrink_to(room);
+            tiles
+        })
+    }
+
+    /// Whether a stretch is here, or on its way.
+    pub fn has(&self, stretch: &StretchName) -> bool {
+        self.state.lock().kept.contains_key(&key(stretch))
+    }
+
+    /// Whether the stretches that cannot be pushed out take more than its room.
+    pub fn is_overfull(&self, memory: &Memory) -> bool {
+        let (room, mut state) = (self.room(memory), self.state.lock());
+        state.shrink_to(room);
+        state.bytes > room
+    }
+
+    /// Whether so much is waiting for this node's own passes that more would be pushed out unused.
+    pub fn is_far_ahead_of(&self, me: NodeId, run: RunId, memory: &Memory) -> bool {
+        let (room, state) = (self.room(memory), self.state.lock());
+        let is_mine =
+            |kept: &&Kept| kept.takers.get(&(run, false)).is_some_and(|it| it.contains(&me));
+        let bytes: u64 = state.kept.values().filter(is_mine).map(|kept| kept.bytes).sum();
+        bytes as f64 >= MOST_AHEAD * room as f64
+    }
+
+    fn room(&self, memory: &Memory) -> u64 {
+        memory.unreserved().clamp(self.least_bytes, self.most_bytes)
+    }
+
+    /// For each stretch of a shard that some voters in step have yet to take, those voters. The
+    /// oldest is first.
+    pub fn awaited(&self, run: RunId, shard: ShardId) -> Vec<BTreeSet<NodeId>> {
+        let state = self.state.lock();
+        let kept = state.kept.range((shard, Digest::default())..).take_while(|it| it.0.0 == shard);
+        let takers =
+            kept.filter_map(|(_, it)| Some((it.serial, it.takers.get(&(run, true))?.clone())));
+        BTreeMap::from_iter(takers.filter(|it| !it.1.is_empty())).into_values().collect()
+    }
+
+    /// Keeps nothing more for those of a run's takers that `is_gone` picks, by shard and node.
+    pub fn forget(&self, run: RunId, is_gone: impl Fn(ShardId, NodeId) -> bool) {
+        let mut state = self.state.lock();
+        let unwanted = state.kept.iter_mut().filter_map(|(&key, kept)| {
+            let of_run = kept.takers.range_mut((run, false)..=(run, true));
+            of_run.for_each(|(_, takers)| takers.retain(|&node| !is_gone(key.0, node)));
+            kept.is_unwanted().then_some(key)
+        });
+        Vec::from_iter(unwanted).iter().for_each(|key| state.remove(key));
+    }
+
+    pub fn pin(&self, brick: BrickName, job: u64, tiles: &Arc<Pinned>) {
+        let pinned = &mut self.state.lock().pinned;
+        pinned.retain(|_, it| it.strong_count() > 0);
+        pinned.insert((brick, job), Arc::downgrade(tiles));
+    }
+
+    /// What a job has pinned of a brick.
+    pub fn pinned(&self, brick: BrickName, job: u64) -> Option<Arc<Pinned>> {
+        self.state.lock().pinned.get(&(brick, job))?.upgrade()
+    }
+}
+
+impl Kept {
+    fn is_unwanted(&self) -> bool {
+        self.takers.values().all(BTreeSet::is_empty)
+    }
+}
+
+impl State {
+    fn take(
+        &mut self,
+        GetStretch { run, stretch, taker, voters, need, .. }: &GetStretch,
+    ) -> Option<Tiles> {
+        let key = key(stretch);
+        let has_failed = |kept: &&mut Kept| kept.tiles.peek().is_some_and(Result::is_err);
+        let Some(kept) = self.kept.get_mut(&key).filter(|kept| !has_failed(kept)) else {
+            return Some(ready(Ok(self.take_pinned(stretch)?)).boxed().shared());
+        };
+        let takers = kept
+            .takers
+            .entry((*run, *need == Need::InStep))
+            .or_insert_with(|| voters.iter().copied().collect());
+        takers.retain(|it| it != taker || *need == Need::Notice);
+        let tiles = kept.tiles.clone();
+        if kept.is_unwanted() {
+            self.remove(&key);
+        }
+        Some(tiles)
+    }
+
+    fn take_pinned(&self, StretchName { shard, entry, tiles }: &StretchName) -> Option<Vec<Bytes>> {
+        let pins = self.pinned.range(((*shard, *entry), 0)..=((*shard, *entry), u64::MAX));
+        let all =
+            |pinned: Arc<Pinned>| tiles.iter().map(|it| pinned.tiles.get(it).cloned()).collect();
+        pins.filter_map(|(_, pinned)| pinned.upgrade()).find_map(all)
+    }
+
+    fn insert(&mut self, call: &GetStretch, tiles: Tiles, bytes: u64) {
+        let (key, is_in_step) = (key(&call.stretch), call.need == Need::InStep);
+        let mut takers = BTreeSet::from_iter(call.voters.iter().copied());
+        takers.retain(|&it| it != call.taker || call.need == Need::Notice);
+        self.remove(&key);
+        if takers.is_empty() {
+            return;
+        }
+        (self.inserted, self.bytes) = (self.inserted + 1, self.bytes + bytes);
+        let (takers, serial) = ([((call.run, is_in_step), takers)].into(), self.inserted);
+        self.kept.insert(key, Kept { tiles, takers, serial, bytes });
+        self.by_age.extend((!is_in_step).then_some((serial, key)));
+    }
+
+    fn shrink_to(&mut self, bytes: u64) {
+        while self.bytes > bytes
+            && let Some((_, oldest)) = self.by_age.pop_first()
+        {
+            self.remove(&oldest);
+        }
+    }
+
+    fn remove(&mut self, key: &Key) {
+        if let Some(kept) = self.kept.remove(key) {
+            self.by_age.remove(&kept.serial);
+            self.bytes -= kept.bytes;
+        }
+    }
+}

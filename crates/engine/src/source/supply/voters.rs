@@ -1,0 +1,317 @@
+//! The nodes that make the same pass over a brick, and whom each of them asks for a stretch.
+//!
+//! | This node | Asks |
+//! |---|---|
+//! | Votes on a shard in a stripe | The shard's holder |
+//! | Has a copy, as the other voters have | The voter to which the stretch is dealt, or its own disk if that has time first |
+//! | Has the only copy | Itself |
+//! | Has none | The lender to which it is dealt. If none is sound, a *proxy*, which rebuilds it |
+//!
+//! A pass's stretches are dealt out in turn, so it draws on all its suppliers at once.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use halocline_core::{Counter, NodeId, Peer};
+use halocline_store::Extents;
+use tokio::{
+    sync::MutexGuard,
+    time::{sleep, timeout},
+};
+
+use super::{Lockstep, Supply, link::Turn};
+use crate::{
+    source::{Run, Source},
+    timeouts,
+    wire::{Errand, GetStretch, Need, StretchName},
+};
+
+/// The nodes that rebuild one shard. Each must fetch the index of every row.
+const PROXIES: usize = 12;
+/// An idle disk reads a stretch for which its supplier's disk, or the link, has taken this long.
+const LATE: Duration = Duration::from_millis(300);
+
+#[derive(Clone)]
+pub struct Voters {
+    pub(in crate::source) supply: Arc<Supply>,
+    nodes: Arc<[Peer]>,
+    /// Whether none of them has a copy.
+    all_lack: bool,
+    pub(super) lockstep: Option<Arc<Lockstep>>,
+}
+
+/// One stretch that a pass wants.
+pub(super) struct Wanted {
+    pub voters: Voters,
+    pub source: Source,
+    pub name: StretchName,
+    pub run: Run,
+    /// Picks its supplier.
+    pub turn: usize,
+    /// This node's copy.
+    pub own: Option<Arc<Extents>>,
+}
+
+impl Voters {
+    /// A brick's replicas.
+    pub fn new(supply: &Arc<Supply>, nodes: Vec<Peer>) -> Self {
+        Self { supply: supply.clone(), nodes: nodes.into(), all_lack: false, lockstep: None }
+    }
+
+    /// Those of them that are not among the `replicas` of a table's shard.
+    pub fn lacking(self, replicas: &[Peer]) -> Self {
+        let nodes = self.nodes.iter().filter(|node| !replicas.contains(node)).cloned().collect();
+        Self { nodes, all_lack: true, ..self }
+    }
+
+    /// The holder and the keepers of a shard in a stripe.
+    pub fn in_step(supply: &Arc<Supply>, lockstep: &Arc<Lockstep>) -> Self {
+        Self { lockstep: Some(lockstep.clone()), ..Self::new(supply, Vec::new()) }
+    }
+
+    /// Whether some of them rest on this node's reading, or it on theirs, however fast the disks are.
+    fn must_share(&self, source: &Source) -> bool {
+        let some_lack = self.all_lack || source.rebuilder.is_some();
+        self.lockstep.is_some() || (some_lack && self.nodes.len() > 1)
+    }
+
+    /// Whether this node may yet take from the others what it could read.
+    pub(in crate::source) fn may_share(&self) -> bool {
+        let has_company = self.nodes.len() > 1 && self.nodes.contains(self.supply.local.me());
+        has_company && !self.supply.is_disk_fast()
+    }
+
+    /// Whether a source's stretches are likely to come from the holder of a shard in a stripe.
+    pub(super) fn has_sound_holder(&self) -> bool {
+        self.lockstep.as_ref().is_some_and(|it| self.is_sound(&it.holder, timeouts::CALL_SILENCE))
+    }
+
+    fn ids(&self) -> Vec<NodeId> {
+        let replicas = || self.nodes.iter().map(|node| node.id).collect();
+        self.lockstep.as_ref().map_or_else(replicas, |it| it.voters.clone())
+    }
+
+    fn is_sound(&self, node: &Peer, silence: Duration) -> bool {
+        let peers = &self.supply.local.peers;
+        !peers.is_slow(node.id)
+            && (node == self.supply.local.me() || !peers.is_silent(node, silence))
+    }
+}
+
+impl Source {
+    /// Whether the reading of this node's copy of a brick is shared with other voters.
+    pub(in crate::source) fn is_shared(&self, is_cold: bool) -> bool {
+        self.voters.as_ref().is_some_and(|it| it.must_share(self) || (is_cold && it.may_share()))
+    }
+}
+
+impl Wanted {
+    /// Its stored tiles, unchecked. None if no supplier can give them in good time.
+    pub async fn get(&self) -> Option<Vec<Bytes>> {
+        let Self { voters, source, own, .. } = self;
+        if let Some(lockstep) = &voters.lockstep
+            && let Some(tiles) = self.ask_holder(lockstep).await
+        {
+            return Some(tiles);
+        }
+        if !source.local.settings.sharing.covers(source.account.priority()) {
+            return None;
+        }
+        match own {
+            Some(own) if voters.must_share(source) => {
+                let is_sound = !source.local.peers.is_slow(source.local.me().id);
+                match is_sound || source.rebuilder.is_none() {
+                    true => self.read(own, voters.ids(), ()).await,
+                    false => self.borrow().await,
+                }
+            }
+            Some(own) => self.share(own).await,
+            None => self.borrow().await,
+        }
+    }
+
+    /// A request for it, which these `voters` will make too.
+    fn call(&self, voters: Vec<NodeId>) -> GetStretch {
+        GetStretch {
+            run: self.voters.supply.run,
+            stretch: self.name.clone(),
+            taker: self.source.local.me().id,
+            voters,
+            need: Need::Plain,
+            is_awaited: self.source.account.priority().is_awaited(),
+            errand: None,
+        }
+    }
+
+    /// Those of some nodes that are sound, from the one to which the stretch is dealt.
+    fn in_turn(&self, mut nodes: Vec<Peer>) -> Vec<Peer> {
+        nodes.retain(|node| self.voters.is_sound(node, timeouts::HEDGE_SILENCE));
+        nodes.sort_by_key(|node| node.id);
+        let first = self.turn % nodes.len().max(1);
+        nodes.rotate_left(first);
+        nodes
+    }
+
+    /// Reads it for these `voters`. What is `held` is dropped once the read has been queued.
+    async fn read(
+        &self,
+        own: &Extents,
+        voters: Vec<NodeId>,
+        held: impl Send,
+    ) -> Option<Vec<Bytes>> {
+        let reading = self.voters.supply.read(&self.call(voters), own, None, &self.source.account);
+        drop(held);
+        reading.ok()?.await.ok()
+    }
+
+    async fn ask_holder(&self, lockstep: &Lockstep) -> Option<Vec<Bytes>> {
+        let (Source { local, account, .. }, holder) = (&self.source, &lockstep.holder);
+        let call = GetStretch { need: Need::InStep, ..self.call(self.voters.ids()) };
+        if holder == local.me() {
+            return self.voters.supply.give(call, Some(lockstep), account).await.ok();
+        }
+        if !self.voters.has_sound_holder() {
+            return None;
+        }
+        let asking =
+            ask(&self.source, holder, call, timeouts::CALL_SILENCE, 2 * timeouts::SLOW_READ);
+        let pace = lockstep.pace();
+        tokio::select! {
+            biased;
+            () = local.peers.slowness(holder.id) => None,
+            tiles = pace.in_turn(asking) => tiles.ok(),
+        }
+    }
+
+    /// Takes it from the voter to which it is dealt, unless this node's disk comes to it first.
+    async fn share(&self, own: &Extents) -> Option<Vec<Bytes>> {
+        let (supply, local) = (&self.voters.supply, &self.source.local);
+        let dealt = self.in_turn(self.voters.nodes.to_vec()).into_iter().next();
+        let Some(supplier) = dealt.filter(|node| node != local.me()) else {
+            return self.read(own, self.voters.ids(), ()).await;
+        };
+        if !supply.is_taking_useful() || local.stretches.has(&self.name) {
+            return self.read(own, Vec::new(), ()).await;
+        }
+        match self.take(supplier, local.store.disk_of(own)).await {
+            Ok(tiles) => Some(tiles),
+            Err(first) => self.read(own, Vec::new(), first).await,
+        }
+    }
+
+    /// Has a supplier read it, and only then waits for the link, whose turns thus never wait for a disk.
+    /// If this node's disk is to read it instead, the error has any place in the queue for that.
+    async fn take(
+        &self,
+        supplier: Peer,
+        disk: usize,
+    ) -> Result<Vec<Bytes>, Option<MutexGuard<'_, ()>>> {
+        let (supply, source) = (&self.voters.supply, self.source.clone());
+        let spare_time = |until_idle| supply.spare_time(disk, until_idle, &self.source.account);
+        let idleness = || sleep(LATE).then(|()| spare_time(true));
+        let [notice, call] = [Need::Notice, Need::Sparing]
+            .map(|need| GetStretch { need, ..self.call(self.voters.ids()) });
+        let (silence, patience) = (timeouts::HEDGE_SILENCE, timeouts::SLOW_READ);
+        tokio::select! {
+            biased;
+            reply = ask(&source, &supplier, notice, silence, patience) => drop(reply.or(Err(None))?),
+            first = idleness() => return Err(Some(first)),
+        }
+        let turn = tokio::select! {
+            biased;
+            turn = timeout(patience, supply.link.turn_for_sparing(supplier.id)) => turn.or(Err(None))?,
+            first = spare_time(false) => return Err(Some(first)),
+        };
+        // Its bytes will come even if the disk overtakes them, so it keeps its turn until then.
+        let taking = tokio::spawn(async move {
+            let tiles = ask(&source, &supplier, call, silence, patience).await.ok()?;
+            count(&source, Some(turn), Counter::SharedBytesSent, &tiles);
+            Some(tiles)
+        });
+        tokio::select! {
+            biased;
+            tiles = taking => tiles.ok().flatten().ok_or(None),
+            first = idleness() => Err(Some(first)),
+        }
+    }
+
+    /// Asks each sound lender in turn, and then a proxy.
+    async fn borrow(&self) -> Option<Vec<Bytes>> {
+        let Self { voters, source, run, .. } = self;
+        let (nodes, holders) = (&voters.supply.nodes, source.holders());
+        // Replicas that have copies mostly read them for themselves.
+        let others = if voters.must_share(source) { voters.ids() } else { Vec::new() };
+        for lender in self.in_turn(holders.clone()) {
+            match self.ask_in_turn(&lender, self.call(others.clone()), timeouts::SLOW_READ).await {
+                Ok(tiles) => return Some(tiles),
+                // Other stretches need not wait as long for a disk that has stalled.
+                Err(Miss::Late) if holders.len() > 1 => source.local.peers.note_slow(lender.id),
+                Err(_) => {}
+            }
+        }
+        source.rebuilder.as_ref()?;
+        // Rebuilding takes in a whole stripe's bytes, so it is dealt out among many nodes.
+        let ring = nodes.iter().cycle().skip(source.shard.index as usize % nodes.len().max(1));
+        let proxies = ring.take(PROXIES.min(nodes.len())).filter(|node| !holders.contains(node));
+        let proxy = self.in_turn(proxies.cloned().collect()).into_iter().next()?;
+        let errand = Some(Errand { holders, dtype: run.dtype, tiling: run.part.clone() });
+        let call = GetStretch { errand, ..self.call(others) };
+        self.ask_in_turn(&proxy, call, 2 * timeouts::SLOW_READ).await.ok()
+    }
+
+    async fn ask_in_turn(
+        &self,
+        supplier: &Peer,
+        call: GetStretch,
+        patience: Duration,
+    ) -> Result<Vec<Bytes>, Miss> {
+        let (supply, source) = (&self.voters.supply, &self.source);
+        if supplier == source.local.me() {
+            return supply.give(call, None, &source.account).await.or(Err(Miss::Failed));
+        }
+        // A rebuilding takes far longer than the link does, so it would hold a turn in vain.
+        let turn = match call.errand {
+            None => Some(supply.link.turn_for_lacking(supplier.id, self.run.most_bytes()).await),
+            Some(_) => None,
+        };
+        if !self.voters.is_sound(supplier, timeouts::HEDGE_SILENCE) {
+            return Err(Miss::Failed);
+        }
+        let tiles = ask(source, supplier, call, timeouts::HEDGE_SILENCE, patience).await?;
+        count(source, turn, Counter::CopyBytesSent, &tiles);
+        Ok(tiles)
+    }
+}
+
+/// Why a supplier gave nothing.
+enum Miss {
+    Failed,
+    Late,
+}
+
+/// Asks once, and gives up when the supplier is slow, has been silent for so long, or is this late.
+async fn ask(
+    Source { local, account, .. }: &Source,
+    supplier: &Peer,
+    call: GetStretch,
+    silence: Duration,
+    patience: Duration,
+) -> Result<Vec<Bytes>, Miss> {
+    tokio::select! {
+        biased;
+        tiles = local.peers.send(supplier, call, Some(account)) => tiles.or(Err(Miss::Failed)),
+        () = local.peers.silence(supplier, silence) => Err(Miss::Failed),
+        () = local.peers.slowness(supplier.id) => Err(Miss::Failed),
+        () = local.peers.wait(patience) => Err(Miss::Late),
+    }
+}
+
+/// Counts the tiles that have come in a turn.
+fn count(source: &Source, turn: Option<Turn>, counter: Counter, tiles: &[Bytes]) {
+    let bytes = tiles.iter().map(|tile| tile.len() as u64).sum();
+    source.account.add(counter, bytes);
+    if let Some(mut turn) = turn {
+        turn.brought = Some(bytes);
+    }
+}

@@ -1,0 +1,204 @@
+//! The stretches that one pass has on their way.
+
+use std::{
+    collections::VecDeque,
+    iter::repeat,
+    sync::Arc,
+    task::{Context, Poll, ready},
+};
+
+use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
+use halocline_store::{Entry, Extents};
+
+use super::{spawn, voters::Wanted};
+use crate::{
+    local::{PRODUCER_BYTES, Reservation},
+    source::{Run, Source, run_length},
+    wire::{STRETCH_BYTES, StretchName},
+};
+
+/// A pass reserves room for stretches of so many bytes.
+const RESERVED_BYTES: u64 = 6 << 20;
+/// While the node has room to spare, it has up to so many stretches on their way.
+const MOST_STRETCHES: usize = 24;
+/// The same for a shard in a stripe, since each keeper has a pass for every member.
+const STRETCHES_IN_STEP: usize = 4;
+/// Work that has no voters asks for runs, of which so many of full length are on their way.
+const RUNS_AHEAD: usize = 2;
+/// If it is large, its runs are this many times shorter, so that they can be [throttled](halocline_platform::Throttle).
+const PARTS: usize = 4;
+
+pub struct Window {
+    source: Source,
+    entry: Entry,
+    /// This node's copy.
+    own: Option<Arc<Extents>>,
+    /// Whether it may be shared with the other voters, as long as that pays.
+    is_cold: bool,
+    /// Whether it stops once it would read alone, since reading tile by tile is cheaper then.
+    may_give_way: bool,
+    has_given_way: bool,
+    /// The stretches that have yet to be asked for, and the turn of the first.
+    unasked: VecDeque<Run>,
+    turn: usize,
+    coming: VecDeque<Coming>,
+    /// The bytes and the stretches that may be on their way without any room to spare.
+    reserved: (u64, usize),
+}
+
+struct Coming {
+    numbers: Vec<u64>,
+    tiles: BoxFuture<'static, Option<Vec<Bytes>>>,
+    bytes: u64,
+    /// None if it is in the pass's own memory.
+    room: Option<Reservation>,
+}
+
+impl Window {
+    /// A window over `all` the tiles that a pass will read, in their order. It asks for none yet.
+    pub fn new(
+        source: &Source,
+        entry: Entry,
+        all: &Run,
+        own: Option<Arc<Extents>>,
+        is_cold: bool,
+    ) -> Self {
+        // No length depends on how any copy is compressed.
+        let (tile_bytes, longest) =
+            (all.part.largest_tile() * all.dtype.size() as u64, run_length(&all.part));
+        let stretch = ((STRETCH_BYTES / tile_bytes) as usize).clamp(1, longest);
+        let (length, reserved) = match &source.voters {
+            Some(voters) if voters.lockstep.is_some() => {
+                (stretch, (STRETCHES_IN_STEP as u64 * STRETCH_BYTES, STRETCHES_IN_STEP))
+            }
+            Some(_) => (stretch, (RESERVED_BYTES, MOST_STRETCHES)),
+            None => {
+                let parts = if source.account.priority().is_small() { 1 } else { PARTS };
+                let bytes = (RUNS_AHEAD * longest) as u64 * tile_bytes;
+                (longest.div_ceil(parts), (bytes, RUNS_AHEAD * parts))
+            }
+        };
+        let (unasked, turn) = (all.split(length).into(), entry.hash.number() as u32 as usize);
+        if let (Some(voters), Some(own)) = (&source.voters, &own)
+            && own.is_worth_preloading(&all.tiles, source.account.priority())
+        {
+            voters.supply.note_unread(own);
+        }
+        let (source, coming) = (source.clone(), VecDeque::new());
+        let may_give_way = own.as_ref().is_some_and(|own| !own.is_direct());
+        Self {
+            source,
+            entry,
+            own,
+            is_cold,
+            may_give_way,
+            has_given_way: false,
+            unasked,
+            turn,
+            coming,
+            reserved,
+        }
+    }
+
+    /// Has it bring every stretch, even of a copy that this node reads alone.
+    pub fn without_giving_way(self) -> Self {
+        Self { may_give_way: false, ..self }
+    }
+
+    /// The most that it holds, beyond what any pass may read ahead.
+    pub fn memory_bytes(&self) -> u64 {
+        let all: u64 = self.unasked.iter().map(|run| self.bytes(run)).sum();
+        (self.reserved.0 - self.reserved.0.min(PRODUCER_BYTES / 2)).min(all)
+    }
+
+    /// Whether it will ask for more. If not, the pass reads any rest from its own copy, tile by tile.
+    pub fn has_more(&self) -> bool {
+        !self.unasked.is_empty() && !self.has_given_way
+    }
+
+    /// The numbers of the tiles that have not been asked for.
+    pub fn into_rest(self) -> impl Iterator<Item = u64> {
+        self.unasked.into_iter().flat_map(|run| run.tiles)
+    }
+
+    /// Asks for as many more stretches as there is room for. It needs the async runtime.
+    pub fn fill(&mut self) {
+        let (is_alone, voters) = (
+            self.own.is_some() && !self.source.is_shared(self.is_cold),
+            self.source.voters.clone(),
+        );
+        self.has_given_way |= is_alone && self.may_give_way;
+        if !self.has_more() {
+            return;
+        }
+        let most = match &voters {
+            Some(voters) if !voters.has_sound_holder() => MOST_STRETCHES,
+            _ => self.reserved.1,
+        };
+        voters.inspect(|voters| voters.supply.preload_if_fast());
+        while let Some(bytes) =
+            self.unasked.front().filter(|_| self.coming.len() < most).map(|run| self.bytes(run))
+        {
+            let held = self.coming.iter().filter(|it| it.room.is_none());
+            let (held, count) =
+                held.fold((0, 0), |(bytes, count), it| (bytes + it.bytes, count + 1));
+            let fits = count == 0 || (held + bytes <= self.reserved.0 && count < self.reserved.1);
+            let room = if fits { None } else { self.source.local.memory.spare_room(bytes) };
+            let Some(run) = self.unasked.pop_front_if(|_| fits || room.is_some()) else { break };
+            let (numbers, tiles) = (run.tiles.clone(), self.ask(run, is_alone));
+            self.coming.push_back(Coming { numbers, tiles, bytes, room });
+            self.turn += 1;
+        }
+    }
+
+    /// Fills it if nothing is on its way, and says whether that was so.
+    pub fn fill_if_empty(&mut self) -> bool {
+        self.coming.is_empty().then(|| self.fill()).is_some()
+    }
+
+    /// The next stretch's stored tiles, with their numbers, or None if none is on its way. They are
+    /// unchecked, and any that could not be had are empty. Any thread may call this.
+    pub fn poll_next(&mut self, context: &mut Context) -> Poll<Option<Vec<(u64, Bytes)>>> {
+        let Some(first) = self.coming.front_mut() else { return Poll::Ready(None) };
+        let tiles = ready!(first.tiles.poll_unpin(context)).into_iter().flatten();
+        let numbers = self.coming.pop_front().into_iter().flat_map(|first| first.numbers);
+        Poll::Ready(Some(numbers.zip(tiles.chain(repeat(Bytes::new()))).collect()))
+    }
+
+    fn bytes(&self, run: &Run) -> u64 {
+        self.own.as_ref().map_or(run.most_bytes(), |own| own.stored_bytes(&run.tiles))
+    }
+
+    /// What it starts goes on while the pass is busy.
+    fn ask(&self, run: Run, is_alone: bool) -> BoxFuture<'static, Option<Vec<Bytes>>> {
+        let (source, own, turn) = (self.source.clone(), self.own.clone(), self.turn);
+        if let Some(Ok(stretch)) =
+            own.as_ref().filter(|_| is_alone).map(|it| it.stretch(&run.tiles, &source.account))
+        {
+            return source.local.store.read_stretch(stretch).map(Result::ok).boxed();
+        }
+        let Some(voters) = source.voters.clone() else {
+            return spawn(async move {
+                let (local, priority) = (&source.local, source.account.priority());
+                let _turn = local.peers.throttle.turn(local.workers(), priority).await;
+                let sent = source.fetch(&run, false).await.ok()?;
+                Some(sent.into_iter().map(|tile| tile.cells.encoded).collect())
+            })
+            .boxed();
+        };
+        let name = StretchName { shard: source.shard, entry: self.entry, tiles: run.tiles.clone() };
+        let wanted = Wanted { voters, source, name, run, turn, own };
+        spawn(async move {
+            let tiles = wanted.get().await;
+            if tiles.is_some() {
+                return tiles;
+            }
+            let Wanted { source, run, own, .. } = wanted;
+            let is_held = source.is_held || own.is_some();
+            let sent = Box::pin(source.held(is_held).read_stored(&run, false, |it| it)).await;
+            Some(sent.ok()?.into_iter().map(|tile| tile.cells.encoded).collect())
+        })
+        .boxed()
+    }
+}
