@@ -1,0 +1,47 @@
+# One supply
+
+**Problem.** Four mechanisms moved a source's bytes to a voter: [sharing](shared-reading.md), the [relay](parity-speed.md), the [pool](pool.md) and [loaded bricks](loaded-bricks.md). Tables did it again, with no sharing.
+Between them they had six calls, three stores of stretches, and three ways to say "ask, unless silent, slow or late". A plain borrower used none of them, and asked one lender at a time.
+
+## The design
+
+| Part | Where, under `source/` | It replaces |
+|---|---|---|
+| One call, `GetStretch`, names a brick and some tiles, and the voters that will want them | `supply/mod.rs` | Claim, find, await and take; the relay's call; the pool's |
+| One cache on each node keeps a stretch until those voters have it, for any job | `supply/cache.rs` | The shelf, the claims and the feed's window |
+| The supplier is a function of the stretch's turn and the sound nodes that have a copy | `supply/voters.rs` | Referees, claims and the pool's ranking |
+| A pass has one window of stretches, wherever they come from | `supply/window.rs` | The agenda's passes, the relay's stream and the borrower's runs |
+| Turns at the link follow its measured rate, and borrowing goes first | `supply/link.rs` | A fixed count of takes |
+| A loaded brick is a pin in the cache, so it serves other nodes too. A table's tiles are the same type | `open/pin.rs` | `LoadedBrick`, `FetchedTiles` |
+| A stripe's voters wait for each other, by what the cache still keeps for them | `supply/lockstep.rs` | The feed |
+
+**A stretch is named by a list of tiles, and not by a range.** Passes read a brick in different orders, and selections skip tiles. With fixed ranges, a stencil would hold many stretches at once. Pins are found tile by tile, so any order can use them.
+
+**Reading one's own disk stays as it was.** Stretches through the page cache cost more than loading the file whole. So a window *gives way* once the disks [prove fast](shared-reading.md#the-second-try), and the pass goes on tile by tile.
+A source that [bypasses the page cache](cold-reads.md) keeps its window. Its reads are then up to 24 stretches deep for each pass, land in pooled buffers, and are decoded where they lie. No core waits for them. That path has not been timed.
+
+**Sharing has no agenda.** Each stretch of a window is a task. If it is dealt to another voter, the task asks that one to read it, and then waits for a turn on the link or for spare time on its own disk, whichever comes first.
+An idle disk reads what is late. A supplier that is far behind refuses, so the voter that is ahead reads more.
+
+## What went wrong
+
+- **A link's turn at first included the supplier's disk.** That needed one call where there are now two. But a supplier's queue was half a second long, so the turns were all waiting, and links carried 12 MB/s of their 40.
+  A cummax on `even` took 10.1 and 8.3 s, against the agenda's 6.6 and 6.8, and 15.9 and 12.1 on `thin`, against 11.2 and 10.6. Nine other settings of the turns, the window and the cache gave 6.9 to 12.9 s.
+  The first suspect was a false verdict on the link, but a run without that verdict was as slow.
+- **Borrowing had the same few turns as sharing,** counted in stretches. Behind slow disks that starved keepers whose holder had a slow link: 13.3 s against a healthy 7.2, in the simulator. It now has four times as many, counted in bytes.
+- **The cache pushed out a stripe's stretches.** A keeper that came late had one read again, for voters that had already passed it, and then waited two seconds for them to take it.
+  Such stretches now stay, and the window bounds them.
+- **A disk with time to spare raced the supplier's disk,** which read 2.24 copies in the simulator. Only an idle one does now, after 0.3 s.
+
+## What it gains
+
+RESULTS
+
+## What to do next
+
+1. **Move the bytes inside computing turns.** A stretch still costs two tasks and a hop through a message thread at each end. The window is the place for that: it could own one stream to each supplier, and poll it on the computing thread.
+   Longer stretches for stripes, and direct reads by a holder, should be tried first, since each is a few lines.
+2. **Put copies and clients' reads on the same call.** They still use `GetTiles`, which opens the brick for each run and reads on a computing thread. `GetStretch` needs a run for its account and its open bricks, so those must first belong to the node.
+3. **Let the ledger count the cache.** It shrinks to what is unreserved only when a stretch is added, and keeps a sixteenth of `--memory` in any case. Reads for other nodes are bounded only by those nodes' windows.
+4. **Have a lender put borrowers first.** Only the taker's link does.
+5. **Time an array four times as large,** and a node with eight disks. Then delete the prefetching in `real/stream.rs`, by moving the scrub to windows.
