@@ -152,6 +152,17 @@ The 350 MB/s is from this machine, where a node that shared on one core moved 24
 Each run now measures its disks afresh (`sharing/thrift.rs`), in samples of 8 MiB or half a second of work. Above 75 MB/s for each core, its passes leave the agenda and read as they do with sharing off.
 Nothing is remembered between runs, and the bricks that follow a slow sample share again, so a burst costs only the bricks that were open. A link that brings under an eighth of the disks' rate is left alone for a while.
 
+These are cumsums with copies on `bare`, in turn on a quiet machine, with twelve nodes on one real disk.
+
+| | Seconds | CPU seconds a GiB | Sources read |
+|---|---|---|---|
+| Before (4c1058e4) | 2.6, 2.5, 2.5 | 11.6, 11.2, 11.2 | 1.0 |
+| With the rule (465f5b50) | 3.3, 3.0, 2.8 | 9.1, 8.7, 8.2 | 3.0 |
+| Sharing off | 3.1, 2.8 | 8.2, 8.0 | 3.0 |
+
+So it saves a quarter of the CPU, and is within a tenth of sharing off, since a run shares until its first sample ends. **But it takes a fifth longer there,** because that one disk was the limit and 32 cores had time to spare.
+The limit for each core is a choice between the two. A cummax on `even` took 6.6 s against 6.3 in one run. `flash` was timed only on a busy machine, where the CPU was too noisy to compare.
+
 A limit of 100 MB/s a core was tried first. Twelve nodes on one real disk saw about 105 each, and still sent 0.63 sources: 4.9 CPU seconds a GiB, against 2.4 with sharing off.
 Passes at first left the agenda for a slow link too. On the rig's `flash` a cummax then took 14.7 s against 11.6, in one run on a busy machine, probably because reading tile by tile holds a core while a slow disk works.
 

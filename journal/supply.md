@@ -35,13 +35,29 @@ An idle disk reads what is late. A supplier that is far behind refuses, so the v
 
 ## What it gains
 
-RESULTS
+The engine's source lost about 700 lines, and six calls became one. **A cummax on `even` is about 8% slower than with the agenda,** which misses the target of no loss. It reads 1.63 sources where the agenda read 1.5, so its links are less full.
+
+These are seconds on the rig, with `--memory 512MiB` and a 32nd of each output checked. The machine was otherwise quiet, but **three rigs ran at once** on its one disk. The old build is d0f8c0e2, or 465f5b50 where it is marked *.
+
+| Job | Before | The supply | Sources read |
+|---|---|---|---|
+| cummax, `even` | 7.3, 6.5, 6.6*, 6.8* | 7.9, 7.6, 7.0 | 1.4 to 1.5; 1.6 |
+| cummax, `thin` | 11.2, 11.2*, 10.6* | 11.4, 10.7, 10.3 | 2.6; 2.6 |
+| cummax, `fat` | 4.5* | 4.9 | 1.01; 1.06 |
+| cummax, `flash` | | 11.4 | 2.96, with 0.14 sent |
+| mean, `even` | 9.8* | 6.9 | 1.3; 1.7 |
+| cumsum with copies, `half` | 22.0 | 23.1 | 1.0; 1.1 |
+
+The last row's two runs were beside a cumsum with parity on `even`, which took 18.5 s and read 1.0 sources. All three were far too slow, probably because they filled the real disk, so they show nothing.
+With the first version of the supply, that cumsum took 9.6 and 7.9 s against 9.9* and 7.9*, a smoothing 16.3 against 16.6*, and a mean of a striped source 10.0 against 9.7*. The rule for a full window has changed since.
+On `bare` it took 11.0 CPU seconds a GiB against 11.6*, twice. Borrowing, tables and scans that pin their bricks have been run only in the simulator's tests, and not timed.
 
 ## What to do next
 
-1. **Move the bytes inside computing turns.** A stretch still costs two tasks and a hop through a message thread at each end. The window is the place for that: it could own one stream to each supplier, and poll it on the computing thread.
+1. **Win back the cummax on `even`,** with one rig at a time. Try `LEAST_STRETCHES` of 6, and then taking stretches for passes that have no turn yet, which gained the agenda 3%.
+2. **Move the bytes inside computing turns.** A stretch still costs two tasks and a hop through a message thread at each end. The window is the place for that: it could own one stream to each supplier, and poll it on the computing thread.
    Longer stretches for stripes, and direct reads by a holder, should be tried first, since each is a few lines.
-2. **Put copies and clients' reads on the same call.** They still use `GetTiles`, which opens the brick for each run and reads on a computing thread. `GetStretch` needs a run for its account and its open bricks, so those must first belong to the node.
-3. **Let the ledger count the cache.** It shrinks to what is unreserved only when a stretch is added, and keeps a sixteenth of `--memory` in any case. Reads for other nodes are bounded only by those nodes' windows.
-4. **Have a lender put borrowers first.** Only the taker's link does.
-5. **Time an array four times as large,** and a node with eight disks. Then delete the prefetching in `real/stream.rs`, by moving the scrub to windows.
+3. **Put copies and clients' reads on the same call.** They still use `GetTiles`, which opens the brick for each run and reads on a computing thread. `GetStretch` needs a run for its account and its open bricks, so those must first belong to the node.
+4. **Let the ledger count the cache.** It shrinks to what is unreserved only when a stretch is added, and keeps a sixteenth of `--memory` in any case. Reads for other nodes are bounded only by those nodes' windows.
+5. **Have a lender put borrowers first.** Only the taker's link does.
+6. **Time an array four times as large,** and a node with eight disks. Then delete the prefetching in `real/stream.rs`, by moving the scrub to windows.
