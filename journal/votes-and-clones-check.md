@@ -2,7 +2,7 @@
 
 A tester who wrote none of them tried to break three fixes: [votes](bugs/emptied-machine-voted-twice.md), [drafts](bugs/draft-counted-lost-copies.md) and [clones](bugs/cloned-voter-split-the-catalog.md).
 It ran an unchanged debug build of about 891ef4ea as separate processes, in namespaces with real partitions and power cuts, on an overloaded machine.
-Each fix ends the case that was reported. Three other cases were found, and all were open when this was written. The fixes below come from reading, and none was tried.
+Each fix ends the case that was reported. Three other cases were found. The fixes below are the tester's proposals, and the entries in `bugs/` say what was done, with [one more](bugs/copied-folders-were-not-synced.md) for the third.
 
 ## Found
 

@@ -29,4 +29,7 @@ So 0.4.0's words, that it takes three clones, were never true of such a clone. T
 
 **Tests.** In the catalog: `clones_that_first_start_during_a_cut_help_no_minority_elect_a_leader`, `an_original_whose_place_was_taken_while_it_was_cut_off_helps_elect_no_leader` and `voters_that_all_change_machines_wait_until_they_change_back_or_are_marked`.
 
-**Cost.** Changing most voters' addresses at once, without a seal, now needs a step. A folder from an earlier release records its home at its first start, so it is not checked at that one.
+**Cost.** Changing most voters' addresses at once, without a seal, now needs a step. A folder from an earlier release has recorded no machine id, so only its address is checked at its first start.
+
+**The first fix missed old disks.** It trusted a folder with no home, and a tester split the catalog with an image that was made before the upgrade. Such a folder has left home if its remembered
+addresses lack its own. That is saved at once, since greetings may add the new address to them. The test is `a_clone_of_a_disk_that_recorded_no_home_helps_no_minority_elect_a_leader`.

@@ -29,4 +29,7 @@ A witness that voted before another had started is asked again if nobody else is
 
 **Cost.** Two integers in each report and opinion. A shard needs one more vote if one of its voters was lost before another started.
 
-**What is left.** Several nodes on one host share its processor, and count as several faults. A disk that is moved to a sound machine still offers the work that the faulty one left on it.
+**What is left.** Several nodes on one host share its processor, and count as several faults.
+
+**The first fix missed moved disks.** A tester exchanged the disks of a faulty and a sound machine between a cancelled job and its resubmit. The sound one offered the kept bricks as its vote, and wrong cells committed.
+A node that registers as a copy, or at another address, now reuses nothing from earlier jobs, by the mark that a cleared suspect gets. The test is `a_node_that_has_moved_offers_no_earlier_work_as_its_vote`.

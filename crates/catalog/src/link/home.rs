@@ -17,6 +17,11 @@ impl Home {
         Self { addr: config.advertise.clone(), machine: config.machine }
     }
 
+    /// That of a folder which has left a home that it never recorded.
+    pub fn unknown() -> Self {
+        Self { addr: String::new(), machine: None }
+    }
+
     /// Whether a node that starts with these settings is somewhere else. A cluster with one copy
     /// may have no other voter to vouch for it, and promises to survive no fault.
     pub fn is_left_by(&self, config: &Config) -> bool {

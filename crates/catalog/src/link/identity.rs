@@ -63,6 +63,11 @@ pub(crate) struct Memory {
 }
 
 impl Memory {
+    /// Whether a node with these settings is at an address that its cluster did not have.
+    pub(super) fn is_elsewhere(&self, config: &Config) -> bool {
+        !self.addresses.is_empty() && !self.addresses.contains(&config.advertise)
+    }
+
     /// The leaps that a node which has seen this position has yet to learn.
     pub fn leaps_after(&self, seen: Option<Position>) -> Vec<Leap> {
         self.leaps.iter().copied().filter(|leap| leap.is_after(seen)).collect()
@@ -110,6 +115,11 @@ pub(super) async fn load(platform: &Platform, config: &Config) -> Result<(Identi
             files::save(&*disk, IDENTITY, format, &identity)?;
         }
         take_notices(&*disk, format, &mut identity)?;
+        if identity.home.is_none() && memory.is_elsewhere(&config) {
+            // It may hear of its new address from others, and must not then take that for its home.
+            identity.home = Some(Home::unknown());
+            identity.save(&*disk, format)?;
+        }
         settle(&*disk, format, &config, &mut identity)?;
         if format < crate::FORMAT {
             keep_spare(&*disk);

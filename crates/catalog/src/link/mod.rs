@@ -114,8 +114,7 @@ impl Link {
             identity::load(&platform, &config).await?;
         cluster.map_or(Ok(()), |cluster| cluster.check(&config))?;
         let founder = config.seeds.first().is_none_or(|seed| *seed == config.advertise);
-        let known = &memory.addresses;
-        let has_moved = !known.is_empty() && !known.contains(&config.advertise);
+        let has_moved = memory.is_elsewhere(&config);
         let link = Self {
             me: Peer { id: node, addr: config.advertise.clone() },
             attempt: AtomicU64::new(0),

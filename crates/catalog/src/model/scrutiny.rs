@@ -37,7 +37,7 @@ pub struct Scrutiny {
     pub own_restarts: u32,
     /// The nodes that were outvoted in this job.
     pub outvoted: BTreeSet<NodeId>,
-    /// The nodes that were under suspicion once, each with the last job whose work it must not reuse.
+    /// The nodes that were under suspicion once or have moved, each with the last job whose work it must not reuse.
     #[serde(default)]
     pub cleared: BTreeMap<NodeId, JobId>,
 }

@@ -115,7 +115,11 @@ impl Write for Register {
     fn apply(self, state: &mut State, _: u64) -> Result<u64> {
         let id = self.peer.id;
         state.check_tenure(&self)?;
+        let has_moved = state.has_moved(&self);
         let incarnation = state.register(self.peer, self.attempt, self.copies)?;
+        if has_moved {
+            state.doubt_moved_work(id);
+        }
         let node = state.node_mut(id);
         (node.info, node.tenure) = (self.info, self.tenure);
         state.stop_awaiting(id);

@@ -128,6 +128,12 @@ impl State {
         Ok(self.roster_stamp)
     }
 
+    /// Whether a known node's folder may have come to another machine since it last registered.
+    pub(super) fn has_moved(&self, asked: &Register) -> bool {
+        let node = self.nodes.get(&asked.peer.id).filter(|it| it.attempt != asked.attempt);
+        self.rules >= 5 && node.is_some_and(|it| asked.is_copy || it.addr != asked.peer.addr)
+    }
+
     /// Refuses a folder whose place a copy has taken, and a copy that has not heard of the last to do so.
     pub(super) fn check_tenure(&self, asked: &Register) -> Result<()> {
         let node = self.nodes.get(&asked.peer.id).filter(|it| it.attempt != asked.attempt);

@@ -136,8 +136,26 @@ impl State {
         if self.suspects.nodes.remove(&id).is_some() {
             self.drop_all_work_if(false);
             if self.rules > 1 {
-                self.suspects.cleared.retain(|node, _| self.nodes.contains_key(node));
-                self.suspects.cleared.insert(id, JobId(self.last_job));
+                self.doubt_work_so_far(id);
+            }
+        }
+    }
+
+    fn doubt_work_so_far(&mut self, id: NodeId) {
+        self.suspects.cleared.retain(|node, _| self.nodes.contains_key(node));
+        self.suspects.cleared.insert(id, JobId(self.last_job));
+    }
+
+    /// What another machine left in a node's folder is not this machine's vote. A raised fence makes
+    /// each running job tell its workers so, and costs it no attempt.
+    pub(super) fn doubt_moved_work(&mut self, id: NodeId) {
+        self.doubt_work_so_far(id);
+        let last = JobId(self.last_job);
+        for running in Vec::from_iter(self.running.keys().copied()) {
+            let job = self.job_mut(running);
+            if !job.submission.is_upload() {
+                job.scrutiny.cleared.insert(id, last);
+                job.fence += u64::from(job.coordinator.is_some());
             }
         }
     }

@@ -75,11 +75,17 @@ fn leave(dir: &Path, notice: Notice) -> Result<()> {
 /// Stamps an original afresh. A new stamp differs from any backup's, so a restore that skips equal
 /// files replaces it too. If the disk is full, the old one will do.
 pub(crate) fn renew(dir: &Path) {
-    stamp(dir).ok();
+    write_stamp(dir).ok();
 }
 
-/// Makes a folder count as the original.
+/// Makes a copy count as the original. Whatever made it need not have synced its files.
 pub(crate) fn stamp(dir: &Path) -> Result<()> {
+    let synced = File::open(dir).and_then(|folder| Ok(rustix::fs::syncfs(folder)?));
+    synced.with_context(|| format!("cannot sync the files in {}", dir.display()))?;
+    write_stamp(dir)
+}
+
+fn write_stamp(dir: &Path) -> Result<()> {
     let write = || -> io::Result<()> {
         let mut file = tempfile::NamedTempFile::new_in(dir)?;
         let birth = birth(&file.as_file().metadata()?);

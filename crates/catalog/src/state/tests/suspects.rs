@@ -84,6 +84,20 @@ fn only_two_nodes_are_set_aside_until_an_operator_clears_one() {
 }
 
 #[test]
+fn a_node_that_has_moved_offers_no_earlier_work_as_its_vote() {
+    let mut state = State::with_nodes(5);
+    let job = state.start(creation("a", "a")).unwrap();
+    state.start_node(4, 4);
+    assert_eq!(state.scrutiny().cleared, [].into());
+
+    state.start_node(5, 50);
+    let doubted = [(NodeId(5), job.id)].into();
+    assert_eq!(state.scrutiny().cleared, doubted);
+    let told = &state.job(job.id).unwrap().scrutiny;
+    assert_eq!((&told.cleared, told.attempt), (&doubted, job.scrutiny.attempt));
+}
+
+#[test]
 fn a_node_that_cannot_be_spared_is_set_aside_and_keeps_its_data() {
     let mut state = State::with_nodes(5);
     let job = state.start(creation("a", "a")).unwrap();

@@ -33,7 +33,7 @@ pub struct Reuse {
     locks: Arc<KeyLocks>,
     /// False if the run is to ignore earlier work.
     is_allowed: bool,
-    /// The last job in which this node may have miscalculated, if it has been cleared since.
+    /// The last job whose work here may be a suspect's, or another machine's.
     doubted_until: Option<JobId>,
 }
 

@@ -541,6 +541,28 @@ async fn clones_that_first_start_during_a_cut_help_no_minority_elect_a_leader() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_clone_of_a_disk_that_recorded_no_home_helps_no_minority_elect_a_leader() {
+    use crate::{
+        files,
+        link::{IDENTITY, Identity},
+    };
+    let (mut rig, _) = Rig::with_spares(65, 1).await;
+    sleep(seconds(30)).await;
+    let ranks = rig.by_rank().await;
+    let side = [ranks[3], ranks[4], 5];
+    rig.clone_disk(ranks[0], 5);
+    let disk = rig.machines[5].boot().disk;
+    let identity: Identity = files::load(&*disk, IDENTITY).unwrap().unwrap();
+    files::save(&*disk, IDENTITY, crate::FORMAT, &Identity { home: None, ..identity }).unwrap();
+    rig.isolate(&side);
+    for start in 0..2 {
+        rig.crash(5);
+        rig.start_all([5]).await;
+        assert!(!rig.lead_apart(&side).await, "start {start}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_original_whose_place_was_taken_while_it_was_cut_off_helps_elect_no_leader() {
     // The two voters beside it may have restarted, and so have applied none of their logs.
     for (rank, do_restart) in [(0, false), (1, false), (1, true)] {
