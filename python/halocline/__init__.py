@@ -9,6 +9,7 @@ from ._blocks import Parts, histogram
 from ._elementwise import hypot, where
 from ._explain import Explanation
 from ._functions.apply import apply_ufunc, recur
+from ._functions.neighbours import map_window
 from ._lines import Fit, polyval
 from ._moving import concat
 from ._reductions import GroupBy
@@ -75,6 +76,7 @@ __all__ = [
     "connect",
     "histogram",
     "hypot",
+    "map_window",
     "polyval",
     "recur",
     "where",

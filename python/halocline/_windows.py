@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, Literal
 
 import numpy as np
@@ -159,6 +159,18 @@ class Windows(Builder):
         cells = {"shape": list(kernel.shape), "weights": kernel.ravel().tolist()}
         gaps = {"skipna": bool(skipna), "missing": missing}
         return self._then("stencil", dims=dims, **cells, edges=[rules[it] for it in dims], **gaps)
+
+    def map_window(
+        self,
+        func: Callable[..., Any],
+        window: Mapping[str, int],
+        edges: Edge | Mapping[str, Edge] = "missing",
+        kwargs: Mapping[str, Any] | None = None,
+    ) -> Any:
+        """A function of the cells around each cell, as in `halocline.map_window`."""
+        from ._functions.neighbours import map_window  # noqa: PLC0415 - it imports plans.
+
+        return map_window(func, self._itself, window=window, edges=edges, kwargs=kwargs)
 
 
 def edge_rules(edges: Edge | Mapping[str, Edge], dims: Sequence[str]) -> dict[str, Edge]:

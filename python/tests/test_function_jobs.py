@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import xarray as xr
-from scipy import signal, stats
+from scipy import ndimage, signal, stats
 
 import halocline
 from needs import NEWEST
@@ -245,6 +245,34 @@ def test_a_recurrence_resumes_from_its_last_states(stored):
         halocline.recur(spell, temp, init=(0, temp), **options)
 
 
+def test_a_window_gives_what_scipys_filter_gives(stored):
+    def relief(cells, weight):
+        return cells.max() - cells[0, 1] * weight, (cells > 1).sum()
+
+    plans = stored[1].map_window(
+        relief, {"time": 4, "lon": 3}, {"time": "nearest", "lon": "periodic"}, {"weight": 2}
+    )
+    for place, plan in enumerate(plans):
+        due = ndimage.generic_filter(
+            np.pad(RAIN.values, ((1, 1), (0, 0), (0, 0)), "wrap"),
+            lambda it, place=place: relief(it.reshape(3, 4).T, 2)[place],
+            (3, 1, 4),
+            mode="nearest",
+        )
+        xr.testing.assert_equal(plan.compute(), RAIN.copy(data=due[1:-1]))
+
+
+def test_a_window_takes_several_arrays(stored):
+    def shear(u, v):
+        return (v[2, 1] - v[0, 1]) - (u[1, 2] - u[1, 0])
+
+    u, v = stored[0], stored[0].astype(float) ** 2
+    found = halocline.map_window(shear, u, v, window={"lon": 3, "depth": 3}).compute()
+    u, v = TEMP, TEMP.astype(float) ** 2
+    due = (v.shift(lon=-1) - v.shift(lon=1)) - (u.shift(depth=-1) - u.shift(depth=1))
+    xr.testing.assert_equal(found, due)
+
+
 def test_the_package_needs_neither_scipy_nor_numba(cluster, stored, tmp_path):
     script = tmp_path / "script.py"
     script.write_text(
@@ -280,6 +308,9 @@ def test_the_manuals_other_examples_run(stored, tmp_path):
     names = {"halocline": halocline, "np": np, "temp": stored[0], "rain": stored[1]}
     exec(compile(code, path, "exec"), names)
     assert names["runoff"].min().item() == 0 < names["soil"].max().item() <= 150
+    around = TEMP.rolling(lat=3, lon=3, center=True).construct(lat="y", lon="x")[:, :, :, 1:-1]
+    due = around.median(["y", "x"])
+    xr.testing.assert_allclose(names["median"].compute()[..., 1:-1], due)
 
 
 def test_an_array_that_is_passed_twice_may_not_be_changed(stored):
