@@ -90,6 +90,8 @@ pub struct Program {
     pub(crate) notes: Vec<Note>,
     #[serde(skip)]
     pub(crate) places: Vec<String>,
+    #[serde(skip)]
+    pub(crate) key: Option<Digest>,
 }
 
 /// Raise it when any instruction gives other results, so that stored work is not reused.
@@ -98,7 +100,7 @@ const REVISION: u32 = 1;
 impl Program {
     /// A hash of what it computes. Names, places and messages are left out.
     pub fn key(&self) -> Digest {
-        Digest::by_names(&(REVISION, self))
+        self.key.unwrap_or_else(|| Digest::by_names(&(REVISION, self)))
     }
 
     /// About the nanoseconds that it takes to go once through its instructions, for one line.
@@ -225,9 +227,9 @@ pub enum Instruction {
         rank: Word,
         is_float: bool,
     },
-    /// Parks the lanes whose flag is false.
+    /// Parks the lanes for which a condition does not hold.
     Branch {
-        test: Flag,
+        condition: Condition,
         park: Flag,
     },
     /// Exchanges the active lanes with the parked ones.
@@ -255,12 +257,11 @@ pub enum Instruction {
     End,
 }
 
-/// Whether a loop goes on.
-#[derive(Clone, Copy, Debug, Serialize)]
+/// Whether a branch is taken, or a loop goes on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub enum Condition {
     Flag(Flag),
-    /// The first int64 is less than the second.
-    Less(Word, Word),
+    Test(Test, Word, Word),
 }
 
 /// What an instruction says if it fails.

@@ -12,6 +12,7 @@ mod functions;
 pub mod limits;
 mod operations;
 mod run;
+mod tidy;
 mod verify;
 
 pub use code::{Parameter, Program, Type};

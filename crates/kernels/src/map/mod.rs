@@ -8,6 +8,7 @@ mod cast;
 mod estimated;
 mod named;
 mod power;
+mod wide;
 
 use std::hint::select_unpredictable;
 

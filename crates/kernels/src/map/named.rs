@@ -7,7 +7,7 @@ use gsw::{conversions, volume};
 use halocline_core::{DType, Function};
 
 use self::Types::*;
-use super::{Block, estimated};
+use super::{Block, estimated, wide};
 use crate::float::Float;
 
 /// One row of the table.
@@ -125,7 +125,7 @@ pub(super) fn apply(name: &str, input: DType, mut block: Block) {
         block.arguments[1] = block.arguments[0];
     }
     match (named.types, input) {
-        (_, DType::Float64) => (named.of_float64)(block),
+        (_, DType::Float64) => wide::find(name).unwrap_or(named.of_float64)(block),
         (_, DType::Float32) => estimated::find(name).expect("the planner found it too")(block),
         (Kept(exact), DType::Int64) => block.binary(|a: i64, b| exact(a.into(), b.into()) as i64),
         (Kept(exact), DType::UInt64) => block.binary(|a: u64, b| exact(a.into(), b.into()) as u64),

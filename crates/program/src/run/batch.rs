@@ -126,23 +126,21 @@ impl Batch {
                     (self.unsorted, self.next) = (Some(rest), self.next - 1);
                 }
             }
-            Instruction::Branch { test, park } => {
-                let holds = *self.flag(test);
-                (*self.flag(park), self.active) = (active & !holds, active & holds);
+            Instruction::Branch { condition, park } | Instruction::Turn { condition, park } => {
+                self.active = match condition {
+                    Condition::Flag(test) => active & *self.flag(test),
+                    Condition::Test(test, a, b) => self.words.compare(test, [a, b], active),
+                };
+                *self.flag(park) = *self.flag(park) | active & !self.active;
+                if matches!(instruction, Instruction::Turn { .. }) {
+                    self.turns.take(1, self.active);
+                    self.check_turns();
+                }
             }
             Instruction::Switch { park } => self.active = mem::replace(self.flag(park), active),
             Instruction::Join { park } => self.active = active | mem::take(self.flag(park)),
             Instruction::Leave { park } => {
                 (*self.flag(park), self.active) = (*self.flag(park) | active, Mask::NONE);
-            }
-            Instruction::Turn { condition, park } => {
-                self.active = match condition {
-                    Condition::Flag(test) => active & *self.flag(test),
-                    Condition::Less(a, b) => self.words.compare(Test::Less, [a, b], active),
-                };
-                *self.flag(park) = *self.flag(park) | active & !self.active;
-                self.turns.take(1, self.active);
-                self.check_turns();
             }
             Instruction::Repeat { park, start } => {
                 (self.active, self.next) = (active | mem::take(self.flag(park)), start);

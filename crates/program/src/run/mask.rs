@@ -65,11 +65,29 @@ impl Mask {
         Some(group * GROUP + self.0[group].trailing_zeros() as usize)
     }
 
+    /// A bit for each group that has some of its lanes.
+    #[inline(always)]
+    fn groups(self) -> u32 {
+        #[cfg(target_arch = "x86_64")]
+        {
+            use std::arch::x86_64::*;
+
+            let [low, high]: [__m128i; 2] = bytemuck::cast(self.0);
+            // SAFETY: every x86-64 has SSE2. Packing saturates, so only a zero becomes one.
+            unsafe {
+                let (halves, zero) = (_mm_packs_epi32(low, high), _mm_setzero_si128());
+                !_mm_movemask_epi8(_mm_cmpeq_epi8(_mm_packs_epi16(halves, zero), zero)) as u8 as u32
+            }
+        }
+        #[cfg(not(target_arch = "x86_64"))]
+        (0..GROUPS).fold(0, |all, it| all | u32::from(self.0[it] != 0) << it)
+    }
+
     /// Calls `work` with each group that has some of its lanes, and with their bits.
     #[inline(always)]
     pub fn each_group(&self, mut work: impl FnMut(usize, u32)) {
         // One loop serves every caller, where unrolling would make eight copies of each.
-        let mut groups = (0..GROUPS).fold(0u32, |all, it| all | u32::from(self.0[it] != 0) << it);
+        let mut groups = self.groups();
         while groups != 0 {
             let group = groups.trailing_zeros() as usize % GROUPS;
             work(group, self.0[group]);

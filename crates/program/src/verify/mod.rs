@@ -20,6 +20,7 @@ use crate::{
     code::{Array, Instruction, Note, Parameter, Part, Program, Start, Type, Word},
     limits,
     operations::Held,
+    tidy::tidy,
 };
 
 #[derive(Deserialize)]
@@ -104,7 +105,12 @@ impl Program {
             return Err(error.reworded(|cause| format!("the program is refused{place}: {cause}")));
         }
         let Verifier { program, registers, .. } = verifier;
-        Ok(Self { words: registers.words, flags: registers.flags, ..program })
+        let temporaries = registers.temporary_flags();
+        let mut program = Self { words: registers.words, flags: registers.flags, ..program };
+        // The key is of what was written, so that a better way to tidy it loses no stored work.
+        program.key = Some(program.key());
+        tidy(&mut program, &temporaries);
+        Ok(program)
     }
 }
 

@@ -72,6 +72,10 @@ impl Allocator {
         Flag(self.take(2, |this| this.flag(false).0))
     }
 
+    pub fn temporary_flags(&self) -> Vec<Flag> {
+        self.stacks[2].iter().copied().map(Flag).collect()
+    }
+
     fn take(&mut self, stack: usize, new: impl FnOnce(&mut Self) -> u32) -> u32 {
         let nth = self.taken.0[stack];
         if nth == self.stacks[stack].len() {

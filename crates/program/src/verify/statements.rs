@@ -90,7 +90,7 @@ impl Verifier {
         mut arm: impl FnMut(&mut Self, usize) -> Result<()>,
     ) -> Result<()> {
         let (open, park) = (self.open.len(), self.registers.flag(false));
-        self.emit(Instruction::Branch { test, park });
+        self.emit(Instruction::Branch { condition: Condition::Flag(test), park });
         arm(self, 0)?;
         self.close(open);
         self.emit(Instruction::Switch { park });
@@ -162,8 +162,8 @@ impl Verifier {
         }
         let condition = |this: &mut Self| {
             Ok(match known_step {
-                Some(1..) => Condition::Less(counter, stop),
-                Some(_) => Condition::Less(stop, counter),
+                Some(1..) => Condition::Test(Test::Less, counter, stop),
+                Some(_) => Condition::Test(Test::Less, stop, counter),
                 None => Condition::Flag(this.is_short_of(counter, stop, step)),
             })
         };

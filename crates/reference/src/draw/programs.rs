@@ -300,6 +300,7 @@ impl Draw<'_> {
                 }
             }
             9 => json!(["set", self.nth(kind), [kind, self.constant(kind)]]),
+            10 | 11 => json!(["set", self.nth(kind), ["get", self.nth(kind)]]),
             _ => json!(["set", self.nth(kind), self.value(kind, 3)]),
         }
     }
