@@ -42,7 +42,6 @@ Translating takes 5 to 100 ms, and up to 0.5 s with a Fourier transform. Times b
 
 ## What is open
 
-- `map_window` has no Python call yet. It needs a `Call` with one input whose core dimensions are the window's, with constant `sizes` and `is_open`, and then `apply.outputs_of` with `edges`. Several arrays can be joined along a new dimension first.
 - Whole jobs have not been timed against Dask, nor `recur`, which transposes its result back to the input's order.
 - A result is built in scratch and then copied to the output. Building it in place would save a pass and a line of memory.
 - `cftime` dates, `curve_fit`, splines, eigenvalues, and arithmetic on masked arrays.

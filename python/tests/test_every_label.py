@@ -95,7 +95,7 @@ MEASURING: dict[str, tuple[Call, int]] = {
 }
 #: Those that have tests of their own below, and those that never meet a label.
 OTHERS = """interp transform coordinate idxmax idxmin cumidxmax cumidxmin coarsen pad
-    cumsum cummax cummin cumprod rolling_exp smooth stencil regrid open recall expect size"""
+    cumsum cummax cummin cumprod rolling_exp smooth stencil regrid open recall expect size run"""
 
 
 @pytest.fixture(scope="module", params=list(LABELS))
@@ -136,6 +136,18 @@ def test_steps_that_leave_labels_alone(stored: halocline.Array, local: xr.DataAr
     point = xr.Dataset(coords={"lat": [0.0], "lon": [0.0]})
     plan = halocline.Regridder(stored, point, weights=weights, dims=["x"])(plan)
     assert plan.compute().t.variable.equals(local.t.variable)
+
+
+def test_a_function_keeps_labels_and_names_one_when_it_fails(
+    stored: halocline.Array, local: xr.DataArray
+) -> None:
+    for core in ([], ["t"], ["x"]):
+        dims: dict[str, Any] = {"input_core_dims": [core], "output_core_dims": [core]}
+        got = halocline.apply_ufunc(lambda a: a * 2, stored, **dims).compute()
+        xr.testing.assert_equal(got, xr.apply_ufunc(lambda a: a * 2, local, **dims))
+    cores: dict[str, Any] = {"input_core_dims": [["x"]], "vectorize": True}
+    with pytest.raises(halocline.HaloclineError, match=r"is outside .*, at t[=\[]"):
+        halocline.apply_ufunc(lambda a: a[len(a) + int(a[0] > 0)], stored, **cores).compute()
 
 
 def test_steps_that_measure(kind: str, stored: halocline.Array, local: xr.DataArray) -> None:

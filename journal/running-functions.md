@@ -1,0 +1,66 @@
+# Running functions
+
+Users' functions must run on nodes that vote on every result. A function that could make two sound nodes differ would get one drained, and one that could hang or exhaust a node
+would harm every user. So a function becomes a [program](../docs/operations/programs.md), which nodes verify and interpret for up to 256 lines at once.
+[Translating functions](translating-functions.md) has the client's half.
+
+## Decisions
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Scratch | No declared capacity. A batch that needs too much starts again in fewer lanes, so only a lone line can pass the limit, and no count by lane is needed | A fixed capacity, for which the translator would have to bound every mask's length |
+| Which failure is reported | The lowest line's. A failure stops its lane and all higher ones, and the instruction is tried again | The first to happen, which depends on the number of lanes |
+| Values that lanes share | Each register has one word, and a mask of the lanes that share it. A counter inside a branch stays one word | One flag a register, as in the prototype, where any write in a branch makes a whole row |
+| float32 | Held as float64, and rounded by each operation | A second kind of row, with twice the kernels |
+| Pausing | Flat instructions, with the waiting lanes in flag registers | Walking the tree, which cannot stop half way |
+| Long results | The inputs' tiles span the lines, and the results are cut into many tiles | Tiles that span the results too, which hold four lines of 40 years |
+| Inputs with different core dimensions | Each ends at the grid's last axis, with lengths of its own | Broadcasting them against each other, which multiplies their cells |
+| Labels in errors | The formula carries them, as two values if they are evenly spaced, and up to 256 KiB otherwise | Having the coordinator look them up, which fails for labels that a step has made |
+| A slow function's work | Each pause counts as a mebibyte of the cores' output, so that the stage does not seem hung and the node does not seem slow | A new counter in every report |
+| Windows | A kind of stencil, on the frame that weights use | Shifts and a function of cells, with one exchange for each neighbour |
+| `recur` | A program of whole lines | A scan that hands its state from brick to brick. It is still needed for an append to resume by itself |
+
+## Speed
+
+`benchmarks/interpreter.py` gave these CPU nanoseconds a cell, on a Zen 4 core with AVX-512. The machine had a load of 100 on 32 cores, so they are rough.
+They include transposing lines into lanes. **The target, a geometric mean of 1.5, was missed.**
+
+| Function | numba | Interpreter | Ratio |
+|---|---|---|---|
+| Dew point | 8.4 | 19.6 | 2.3 |
+| Wet bulb | 70.6 | 67.0 | 0.95 |
+| Heat index | 3.6 | 14.3 | 4.0 |
+| Soil water, 365 days | 8.4 | 10.1 | 1.2 |
+| Heat waves, 14,600 days | 1.6 | 7.3 | 4.6 |
+| Mixed layer, 50 levels | 0.43 | 2.2 | 5.1 |
+| Sen's slope, 40 years; 240 months | 245; 1,359 | 191; 2,197 | 0.78; 1.6 |
+| Mann-Kendall, 240 months | 218 | 229 | 1.05 |
+| Correlation, 240 months | 6.2 | 9.1 | 1.5 |
+| Insertion sort, 40 years | 14.6 | 35.2 | 2.4 |
+| Geometric mean | | | 1.90 |
+
+I had guessed that the loops might not be vectorised. The profile showed that they are, and the programs showed the rest. Three changes followed.
+**Their results are tested, but their gains have not been measured.** Do that first, one change at a time.
+
+- The translator copies variables wherever paths meet. Six of the fourteen assignments in the heat waves' loop only copy another variable. `tidy/variables.rs` merges variables.
+- Dispatch stood out in that loop's profile too. `tidy` joins a comparison to its branch, and drops empty arms.
+- `libm`'s `exp` and `log` take one cell at a time. `kernels/map/wide.rs` does the same operations in vectors, with the same bits. Plans' own `exp` and `log` of float64 use it too.
+
+Next would be instructions of two operations, such as a product and a sum, since the heat index stores a row for every operation, and loads that do not copy a row.
+
+## Tests
+
+The reference has a scalar interpreter that walks the JSON. 2,500 random programs agreed with it in bits, or in the line and place of the first failure, at three widths and four numbers of lanes.
+They found no fault in the interpreter. No fault has been planted to see what they would miss, and nothing has run on ARM. The fuzz target has run only on its seeded series.
+
+One mistake reached the main branch. A formula's labels were a whole `Coord`, whose attributes are JSON text, and the test of frozen messages cannot make samples of that.
+I had not run the engine's tests after changing a type that messages hold.
+
+## What is open
+
+- Each output is a job of its own, which runs the whole program.
+- A pause is work but not progress, so an attempt ends if no brick is finished for an hour. Nothing tests that a slow function leaves small jobs their turns, or keeps its node from seeming slow.
+- A job is small by its bytes, whatever its function costs.
+- An endless loop in a line of 14,600 cells has about 240 million turns, which may take minutes.
+- A pass with scratch reserves at least 40 MiB, however little it uses.
+- Whole lines are transposed by their gather, and back by the interpreter. A grid with the lines' axes first would need neither.
