@@ -100,7 +100,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [A striped source](pool.md) | One node reads or rebuilds each stretch for all its voters |
 | [Who gets parity](parity-choice.md) | A brief test of the disks and links, as a large job starts |
 | [Sick machines](slow-nodes.md) | A node's disk and cores are compared with its peers' |
-| [One scheduler](scheduler.md) | Work goes to the node that would finish it soonest, and the late node does it last |
+| [One scheduler](scheduler.md) | Built, and taken out until it passes two tests: work goes to the node that would finish it soonest |
 | [Sick machines beside stripes](sick-stripes.md) | Losers are stopped, slow nodes get trials, and links are judged |
 | [Queues on the links](link-queues.md) | Receivers narrow their windows while small jobs are about |
 | [The queue](queue.md), [relative priority](relative-priority.md) | Jobs wait for room, and go ahead of far larger ones |

@@ -1,5 +1,9 @@
 # One scheduler
 
+**This is built, and is not in the product.** It is the commit "Give a late node's work to the node that would finish it soonest", which the next commit takes out again. Merged with the one supply, it fails two of the simulator's 297 scripts,
+which it had passed before: `a_small_job_goes_round_a_stalled_disk_or_a_paused_node_at_once` (0.603 s, against a limit of 0.562) and `two_deaths_in_mid_job_cost_little...` (15.2 s, against 11.9). Neither has been traced.
+To go on, revert the commit that took it out, and run those two with `SIM_LOG=halocline_engine=debug`. With the supply, single runs on the rig below took 24 s on equal nodes with no substitute, 38 s on unlike ones, and 45 s with two killed.
+
 **Problem.** On 300 machines, half had finished a cumsum after 7.3 s, and the job took 23 to 36 s. Every replica had to finish its share unless it crossed a threshold for a slow disk, slow cores or a slow link,
 and a node at half speed crossed none. A dead node's shards [waited for the job's end](bugs/140-dead-nodes-shards-waited.md). Where links are a tenth of the disks, borrowing one shard takes half a job, so a move that starts late is useless.
 

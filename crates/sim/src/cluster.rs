@@ -124,7 +124,6 @@ impl Setup {
             seed if TWO_DISK_SEEDS.contains(&seed) => 2,
             _ => 1,
         };
-        let relieve_all = rng.get_seed().is_multiple_of(2);
         let mut pick = |choices: &[u64]| choices[rng.usize(..choices.len())];
         Self {
             nodes: pick(sizes) as usize + if has_relays { 4 } else { 0 },
@@ -133,7 +132,6 @@ impl Setup {
             slow_node: None,
             relays: if has_relays { 2 } else { RELAYS },
             settings: Settings {
-                relieve_all,
                 memory_bytes: pick(&[16, 512]) << 20,
                 brick_bytes: Some(pick(&[128, 256, 1024])),
                 compress: pick(&[0, 1]) == 1,

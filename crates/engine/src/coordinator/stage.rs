@@ -147,7 +147,6 @@ impl<'a> StageDriver<'a> {
             roll_call: RollCall::default(),
             wants_first_reports: spec.only_moves_cells(),
         };
-        polling.tally.relieve_all = polling.driver.local.settings.relieve_all;
         // An inherited stripe's keepers may have none of the source.
         let mut nodes = spec.placement.nodes().to_vec();
         let placed = BTreeSet::from_iter(nodes.iter().map(|peer| peer.id));
@@ -155,7 +154,7 @@ impl<'a> StageDriver<'a> {
         let result = polling.until_finished(&nodes, &inputs, losses).await;
         let Polling { driver, tally, .. } = polling;
         driver.budget.note_progress(run, tally.headway());
-        driver.costs.account.add(Counter::Substitutes, tally.substitutes);
+        driver.costs.account.add(Counter::Substitutes, tally.substitutes());
         tally.late_nodes().for_each(|peer| driver.costs.times.hear(peer, true));
         let (mut outvoted, mut has_dissent_over_totals) =
             (tally.outvoted(), tally.has_dissent_over_totals());
@@ -377,7 +376,6 @@ impl Polling<'_> {
         let (now, outlook) = (Instant::now(), self.tally.outlook());
         let hold =
             ((now - self.started) / 3).clamp(timeouts::STAFFING_PERIOD, timeouts::REPORT_HOLD);
-        let is_alone = group.len() == 1;
         let mut assignments = Vec::new();
         let mut pending = Vec::new();
         for peer in group {
@@ -394,13 +392,12 @@ impl Polling<'_> {
                 run: self.run,
                 setup: poll.seen.is_none().then(setup),
                 tasks: self.tally.tasks(peer.id),
-                set_aside: self.tally.set_aside(peer.id),
                 seen: poll.seen,
                 hold: if must_answer_at_once { Duration::ZERO } else { hold },
                 is_watched: self.driver.observers.is_watched(),
                 outlook: outlook.clone(),
             };
-            self.tally.speeds.expect_report(peer.id, now + pause + hold, is_alone);
+            self.tally.speeds.expect_report(peer.id, now + pause + hold);
             poll.awaits_setup = setup_bytes(&assignment, &self.spec) > LONG_SETUP_BYTES;
             pending.push(Answer { peer: peer.clone(), serial: poll.serial, heard: Heard::Nothing });
             assignments.push((peer, assignment));

@@ -23,11 +23,6 @@ pub struct Settings {
     pub sharing: Sharing,
     /// Which outputs get parity in place of copies, of the jobs that leave that to this node.
     pub striping: Striping,
-    /// Whether a coordinator moves work off any late node, and not only off one that has stopped or has
-    /// about half the usual speed. In the simulator, unlike nodes then take under 1.25 times as long as
-    /// equal ones. It is off because it moved work between equal nodes on an overloaded machine. Turn
-    /// it on once a quiet rig shows otherwise (journal/scheduler.md).
-    pub relieve_all: bool,
     /// Which bricks have their outermost cells stored again, for their neighbours' stencils.
     pub rims: Rims,
 }
@@ -91,7 +86,6 @@ impl Default for Settings {
             rims: Rims::WhenThin,
             sharing: Sharing::WhenUseful,
             striping: Striping::WhenFaster,
-            relieve_all: false,
         }
     }
 }

@@ -11,10 +11,7 @@ mod probe;
 mod reply;
 mod stripes;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use halocline_core::{BrickId, Counter, Counters, Digest, JobId, NodeId, Peer, Region, ShardId};
@@ -100,8 +97,6 @@ calls! {
         run: RunId,
         setup: Option<Setup>,
         tasks: BTreeMap<u32, (TaskNumber, ShardTask)>,
-        /// The tasks that are to wait until it has finished its others.
-        set_aside: BTreeSet<u32>,
         /// The last [`Report::revision`] heard.
         seen: Option<u64>,
         hold: Duration,

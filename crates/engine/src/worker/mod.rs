@@ -92,15 +92,14 @@ impl Worker {
     pub(crate) async fn take_assignment(&self, assignment: Assignment) -> Result<Option<Report>> {
         self.local.incarnation()?;
         self.local.catalog.ensure_not_stalled()?;
-        let Assignment { run: id, setup, tasks, set_aside, seen, hold, is_watched, outlook } =
-            assignment;
+        let Assignment { run: id, setup, tasks, seen, hold, is_watched, outlook } = assignment;
         let run = match (self.runs.get(id).filter(|run| run.is_set_up()), setup) {
             (Some(run), None) => run,
             (_, Some(setup)) => self.runs.start(id, setup)?,
             (None, None) => return Ok(None),
         };
         run.take_outlook(&outlook);
-        run.assign(tasks, set_aside);
+        run.assign(tasks);
         let mut report = run.report(seen, hold).await;
         if is_watched {
             report.phases = run.phases(&report);

@@ -1,7 +1,7 @@
 //! One attempt at one stage of a job, on one node: it takes tasks, and reports what came of them.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     pin::pin,
     sync::{
         Arc,
@@ -33,8 +33,8 @@ use crate::{
     source::{Lockstep, Supply},
     timeouts,
     wire::{
-        Folded, GetStretch, Load, Loan, Need, Outline, Outlook, Report, RunId, Sealed, Setup,
-        ShardTask, Spec, StripePlan, TaskNumber, TaskState,
+        Folded, GetStretch, Loan, Need, Outline, Outlook, Report, RunId, Sealed, Setup, ShardTask,
+        Spec, StripePlan, TaskNumber, TaskState,
     },
 };
 
@@ -124,13 +124,8 @@ impl Run {
     }
 
     /// Starts each task that is new, or must be done again, and stops those that have lost.
-    pub fn assign(
-        self: &Arc<Self>,
-        tasks: BTreeMap<u32, (TaskNumber, ShardTask)>,
-        set_aside: BTreeSet<u32>,
-    ) {
+    pub fn assign(self: &Arc<Self>, tasks: BTreeMap<u32, (TaskNumber, ShardTask)>) {
         self.assigned.notify_one();
-        self.context.tasks.set_aside(set_aside);
         // The lock keeps a stop from overtaking the task that it is meant for.
         let (mut brakes, mut stripes) = (self.brakes.lock(), BTreeMap::<_, Vec<_>>::new());
         for (shard, task) in self.context.progress.accept(tasks) {
@@ -191,12 +186,11 @@ impl Run {
     async fn keep_stripe(&self, members: &[u32]) -> Result<Vec<(Outline, Folded)>> {
         let plan = self.context.stripes.of(members[0]).filter(|it| it.stripe.members == members);
         let plan = plan.ok_or_else(|| error!(Unavailable, "a stripe has given way to copies"))?;
-        let _tries = Vec::from_iter(members.iter().map(|&it| self.context.work.begin(it, false)));
         let wanted = members.to_vec();
         let mut bricks = self.list_bricks(move |_, index| wanted.contains(&index)).await;
         for (&index, bricks) in &mut bricks {
             self.maker.order(bricks, plan.lanes);
-            self.context.work.note_bricks(index, bricks);
+            self.context.progress.note_bricks(index, bricks.len());
         }
         keep(&self.context, &self.maker, plan, bricks.into_values().collect()).await
     }
@@ -230,15 +224,12 @@ impl Run {
     async fn perform(self: Arc<Self>, shard: ShardId, task: ShardTask, brake: CancellationToken) {
         let Context { local, resources, progress, .. } = &*self.context;
         let _window = local.workers().window_for(resources.output_account().priority());
-        let is_borrowed = self.context.borrows(shard.index);
-        let make =
-            || self.context.tasks.in_turn(shard.index, is_borrowed, || self.make_shard(shard));
         let sealing = async {
             let sealed = match task {
-                ShardTask::Compute | ShardTask::Generate => make().await,
+                ShardTask::Compute | ShardTask::Generate => self.make_shard(shard).await,
                 ShardTask::Borrow(loan) => {
                     self.maker.take_loan(shard.index, loan);
-                    make().await
+                    self.make_shard(shard).await
                 }
                 ShardTask::Fold(_) | ShardTask::Stop => unreachable!("it makes no shard"),
                 ShardTask::Gather(manifest) => {
@@ -261,7 +252,6 @@ impl Run {
     }
 
     async fn make_shard(&self, shard: ShardId) -> Result<Sealed, Shortfall> {
-        let _trying = self.context.work.begin(shard.index, self.context.borrows(shard.index));
         let is_own = |context: &Context, index| context.routes.is_stored_here(index);
         let own = self.own_bricks.get_or_init(|| self.list_bricks(is_own)).await;
         let mut bricks = match own.get(&shard.index) {
@@ -272,7 +262,7 @@ impl Run {
                 listed.into_values().flatten().collect()
             }
         };
-        self.context.work.note_bricks(shard.index, &bricks);
+        self.context.progress.note_bricks(shard.index, bricks.len());
         self.maker.choose_disk(shard, &bricks);
         let held = self.context.stripes.held(shard.index).and(self.context.stripes.of(shard.index));
         let lanes = held.map_or(self.context.local.workers().cores() + 3, |plan| plan.lanes);
@@ -303,9 +293,7 @@ impl Run {
         let flows = if is_long { local.peers.flows() } else { Vec::new() };
         // Taken after the revision that it will be seen under, so that none is missed.
         let (report, reuses) = (progress.report(), progress.reuses_since(seen));
-        let (shards, making, borrowing) = self.context.work.read();
-        let load = Load { making, borrowing, ..report.load };
-        Report { counts: resources.counts(), flows, reuses, progress: shards, load, ..report }
+        Report { counts: resources.counts(), flows, reuses, ..report }
     }
 
     /// See [`Report::phases`].

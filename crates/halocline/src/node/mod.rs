@@ -206,7 +206,6 @@ impl Options {
             trust_checks_within: settings
                 .trust_checks_within
                 .unwrap_or(default.trust_checks_within),
-            relieve_all: settings.relieve_all.unwrap_or(default.relieve_all),
             striping: match settings.striping.as_deref() {
                 Some("always") => Striping::Always,
                 Some("when-faster") => Striping::WhenFaster,

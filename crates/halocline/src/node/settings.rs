@@ -49,9 +49,6 @@ pub struct Settings {
     /// Which outputs get parity unasked. It is only for tests
     #[arg(long, hide = true, value_parser = ["never", "when-faster", "always"])]
     pub striping: Option<String>,
-    /// Whether work moves off any late node, and not only off a very slow one, for benchmarks
-    #[arg(long, hide = true, num_args = 0..=1, default_missing_value = "true", require_equals = true)]
-    pub relieve_all: Option<bool>,
     /// When a brick's voters share the reading of it, for benchmarks and fault tests
     #[arg(long, hide = true, value_parser = ["never", "when-useful", "always"])]
     pub sharing: Option<String>,
@@ -128,7 +125,6 @@ impl Settings {
             copies: self.copies.or(earlier.copies),
             founders: self.founders.or(earlier.founders),
             striping: self.striping.clone().or_else(|| earlier.striping.clone()),
-            relieve_all: self.relieve_all.or(earlier.relieve_all),
             sharing: self.sharing.clone().or_else(|| earlier.sharing.clone()),
             rims: self.rims.clone().or_else(|| earlier.rims.clone()),
             retention: self.retention.or(earlier.retention),
@@ -157,7 +153,6 @@ impl Settings {
             flag("copies", self.copies),
             flag("founders", self.founders),
             flag("striping", self.striping.as_ref()),
-            flag("relieve-all", self.relieve_all),
             flag("sharing", self.sharing.as_ref()),
             flag("rims", self.rims.as_ref()),
             flag("retention", time(self.retention)),

@@ -22,8 +22,6 @@ pub struct Resources {
     output_account: Account,
     exchange_account: Account,
     output_turns: Semaphore,
-    /// A borrowed brick mostly waits for the link, and the node's own go on meanwhile.
-    borrowed_turns: Semaphore,
     lineup: Lineup,
     summary_turns: Semaphore,
     /// An author and its witnesses keep the same order, and so can share their reading.
@@ -53,7 +51,6 @@ impl Resources {
             output_account: account(priority).timed(timer, Activity::Compute),
             exchange_account: account(priority.awaited()).timed(timer, Activity::Summarise),
             output_turns: Semaphore::new(cores + 2 + lanes + for_disks),
-            borrowed_turns: Semaphore::new(cores + 2),
             lineup: Lineup::default(),
             summary_turns: Semaphore::new(cores + 1 + for_disks),
             summary_lineup: Lineup::default(),
@@ -94,11 +91,6 @@ impl Resources {
     /// Waits for a turn at computing one of the output's bricks, in the order of the [`Lineup`].
     pub async fn brick_turn(&self, brick: BrickId) -> SemaphorePermit<'_> {
         self.lineup.in_order(brick, || self.output_turn()).await
-    }
-
-    /// The same for a brick whose source is on other nodes.
-    pub async fn borrowed_turn(&self) -> SemaphorePermit<'_> {
-        self.borrowed_turns.acquire().await.expect("turns are never closed")
     }
 
     /// Waits for a turn at a pass over a brick that other bricks wait for.

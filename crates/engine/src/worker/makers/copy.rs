@@ -25,7 +25,6 @@ pub async fn collect_upload(
     shard: ShardId,
     manifest: &Manifest,
 ) -> Result<Sealed, Shortfall> {
-    let _trying = context.work.begin(shard.index, false);
     let replicas = context.routes.replica_set(shard.index);
     let from =
         Source::new(&context.local, shard, replicas.all(), context.resources.output_account());
@@ -40,7 +39,6 @@ pub async fn copy_shard(
     sealed: Sealed,
     from: &[Peer],
 ) -> Result<Sealed, Shortfall> {
-    let _trying = context.work.begin(shard.index, true);
     let (hash, account) = (sealed.manifest, context.resources.output_account());
     let from = Source::new(&context.local, shard, from, account);
     let at_once = async {
@@ -72,7 +70,6 @@ async fn collect(
         let stored = context.restorer.restore(from, entry, shard).await?;
         Ok(Made::new(entry, Size { stored, shared: 0 }, Origin::New))
     };
-    let bricks = Vec::from_iter(manifest.0.keys().copied());
-    context.work.note_bricks(shard.index, &bricks);
+    let bricks = manifest.0.keys().copied().collect();
     seal(context, shard, bricks, AT_ONCE, |brick| copy(brick).boxed()).await
 }

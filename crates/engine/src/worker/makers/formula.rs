@@ -156,10 +156,8 @@ impl FormulaMaker {
 
     async fn take_place(&self, brick: BrickId) -> Place<'_> {
         let column_turn = self.exchange.column_turn(brick).await;
-        let shard = self.plan.layout().shard_of(brick);
-        // The voters of a striped shard keep to their own order, and not to the queue's. A borrowed
-        // brick would hold the queue up.
-        if self.context.stripes.of(shard).is_some() || self.context.borrows(shard) {
+        // The voters of a striped shard keep to their own order, and not to the queue's.
+        if self.context.stripes.of(self.plan.layout().shard_of(brick)).is_some() {
             return Place { column_turn, ..Place::default() };
         }
         Place { column_turn, ticket: self.exchange.ticket(brick).await, ..Place::default() }
@@ -188,13 +186,11 @@ impl FormulaMaker {
             let voters = Voters::in_step(supply, lockstep);
             opened.bricks.values_mut().for_each(|brick| brick.read_with(voters.clone()));
         }
-        let cells_made = self.context.work.counter(opened.inputs.brick());
         let mut totals = ScanTotals::of(&opened.inputs);
         let promised =
             scans.iter().filter_map(|&scan| totals.promise(&opened.inputs, scan)).collect();
         let launched = self.exchange.launch(opened, purpose).await?;
-        let output = Output::new(launched, totals, slab_keys, kept, local.platform.host.clone());
-        Ok((output.counting(cells_made), promised))
+        Ok((Output::new(launched, totals, slab_keys, kept, local.platform.host.clone()), promised))
     }
 
     /// Runs the pass, and writes its tiles beside any that are `kept`. If the shard is in a stripe, it
@@ -214,10 +210,7 @@ impl FormulaMaker {
         let (output, promised) = self.launch(work, purpose, kept, &scans).await?;
 
         let _working = ticket.as_ref().map(Ticket::start_work);
-        let turn = match self.context.borrows(shard.index) {
-            true => resources.borrowed_turn().await,
-            false => resources.brick_turn(key.brick).await,
-        };
+        let turn = resources.brick_turn(key.brick).await;
         match column_turn {
             Some(column_turn) => self.exchange.hand_on(column_turn, promised),
             None => self.exchange.offer(key.brick, &promised),

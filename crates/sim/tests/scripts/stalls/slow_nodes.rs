@@ -166,10 +166,9 @@ fn a_long_job_on_equal_nodes_does_nothing_twice() {
 }
 
 #[test]
-fn a_short_stall_early_in_a_job_costs_less_than_waiting_it_out() {
+fn a_short_stall_early_in_a_job_gets_no_substitute() {
     let cluster = cluster(2 * DISK_TIME);
     play(&cluster, async |client, _| {
-        let (healthy, _) = run(client, &upload(client).await, &cumsum()).await;
         let source = upload(client).await;
         let machine = &cluster.machines[non_voter(&cluster).await];
         let stall = async {
@@ -178,9 +177,8 @@ fn a_short_stall_early_in_a_job_costs_less_than_waiting_it_out() {
             cluster.sleep(SECOND.mul_f64(2.5)).await;
             machine.set_stalled(false);
         };
-        let ((stalled, job), ()) = join(run(client, &source, &cumsum()), stall).await;
-        assert!(stalled < healthy + 2.0, "{stalled} s against {healthy} s");
-        assert!(job.stats.counts["stand_ins"] < 12, "it lost all its shards");
+        let ((_, job), ()) = join(run(client, &source, &cumsum()), stall).await;
+        assert_calm(&job);
     });
 }
 
@@ -221,23 +219,22 @@ async fn jam(cluster: &Cluster, seed: u64) {
     join_all((0..NODES).map(&jam_one)).await;
 }
 
-/// If no work moved, these would take 38.7 and 33.0 s.
 #[test]
-fn among_disks_that_are_all_erratic_moving_work_does_no_harm() {
-    let mut total = 0.0;
+fn among_disks_that_are_all_erratic_only_the_worst_is_ever_replaced() {
     for seed in 0..2 {
         let cluster = cluster(DISK_TIME);
         play(&cluster, async |client, _| {
             let (source, steps) = (upload(client).await, cumsum());
             let (running, jamming) =
                 (pin!(run(client, &source, &steps)), pin!(jam(&cluster, seed)));
-            let Left(((seconds, _), _)) = select(running, jamming).await else { unreachable!() };
+            let Left(((_, job), _)) = select(running, jamming).await else { unreachable!() };
             for machine in &cluster.machines {
                 machine.set_stalled(false);
                 machine.set_disk_time(Duration::ZERO);
             }
-            total += seconds;
+            // Each node has about twelve shards.
+            let substitutes = job.stats.counts["stand_ins"];
+            assert!(substitutes < 20, "{substitutes} substitutes");
         });
     }
-    assert!(total < 38.7 + 33.0, "{total} s");
 }
