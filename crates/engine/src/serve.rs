@@ -45,7 +45,7 @@ impl Engine {
             self.local.me().addr
         );
         match message {
-            Message::Ping(call) => reply(call, |_| async { Ok(()) }).await,
+            Message::Ping(call) => reply(call, |_| async { Ok(self.local.peers.pulse()) }).await,
             Message::Assignment(call) => {
                 self.local.platform.host.take_up(call.run.stage.job)?;
                 reply(call, |call| self.worker.take_assignment(call)).await
@@ -62,6 +62,7 @@ impl Engine {
             Message::Inspect(call) => reply(call, |call| self.coordinator.inspect_here(call)).await,
             Message::GetPartial(call) => reply(call, |call| self.worker.serve_partial(call)).await,
             Message::HasTotal(call) => reply(call, |call| self.worker.has_total(call)).await,
+            Message::Withdraw(call) => reply(call, |call| self.worker.withdraw(call)).await,
             Message::GetHalo(call) => reply(call, |call| self.worker.serve_halo(call)).await,
             Message::GetOpinion(call) => reply(call, |call| self.worker.serve_opinion(call)).await,
             Message::ForwardPing(call) => {

@@ -4,11 +4,13 @@ use std::{pin::pin, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
 use halocline_core::{Counter, Digest, Peer, Result, error};
+use tokio::time::Instant;
 
 use super::{Claim, CrossCheck, Panel, Reach, probe};
 use crate::{
+    local::Avoid,
     timeouts,
-    wire::{ForwardQuestion, GetOpinion, Opinion, Vote},
+    wire::{ForwardQuestion, GetOpinion, Opinion, Subject, Vote, Withdraw},
 };
 
 /// Two spare witnesses settle any dispute, and two more may have failed.
@@ -34,8 +36,13 @@ impl Panel for Checkers<'_> {
         let mut spares = Vec::from_iter(members.iter().filter(|it| is_spare(&it.peer)));
         let first = draw as usize % spares.len().max(1);
         spares.rotate_left(first);
-        spares
-            .sort_by_cached_key(|it| (!it.alive, peers.is_slow(it.peer.id), it.sanction.is_some()));
+        spares.sort_by_cached_key(|it| {
+            (
+                !it.alive,
+                peers.avoids(it.peer.id, Avoid::slow(&self.crosscheck.account)),
+                it.sanction.is_some(),
+            )
+        });
         spares.into_iter().take(SPARES).map(|member| member.peer.clone()).collect()
     }
 
@@ -47,13 +54,40 @@ impl Panel for Checkers<'_> {
         self.crosscheck.author.standstill()
     }
 
+    fn margin(&self, took: Duration) -> Option<Duration> {
+        let least = match self.claim.subject {
+            Subject::Partial { .. } | Subject::Boundary { .. } => timeouts::HICCUP,
+            // A replica answers from its hashes, where a spare must borrow the whole brick.
+            Subject::Rim { .. } => self.max_silence(),
+            Subject::Imported(_) => return None,
+        };
+        Some(least + self.crosscheck.author.passes().margin(took))
+    }
+
+    /// The replicas after the first never give way, so whoever asks them in turn gets the value.
+    fn may_give_way(&self) -> bool {
+        let CrossCheck { catalog, author, .. } = self.crosscheck;
+        self.claim.witnesses.first() == Some(catalog.me())
+            && author.passes().is_open(&self.claim.subject)
+    }
+
+    fn withdraw<'a>(&'a self, node: &'a Peer) -> BoxFuture<'a, bool> {
+        let CrossCheck { run, peers, account, .. } = self.crosscheck;
+        let call = Withdraw { run: *run, subject: self.claim.subject.clone() };
+        Box::pin(async move { peers.send(node, call, Some(account)).await.unwrap_or(true) })
+    }
+
     fn ask(&self, node: Peer, is_spare: bool) -> BoxFuture<'_, Result<Option<Vote>>> {
         let (CrossCheck { run, author, account, .. }, subject) =
             (self.crosscheck, self.claim.subject.clone());
         let loan = is_spare.then(|| author.loan(&subject));
         Box::pin(async move {
+            let asked = Instant::now();
             let opinion = self.hear(&node, GetOpinion { run: *run, subject, loan }).await?;
             let Some(Opinion { vote, counts }) = opinion else { return Ok(None) };
+            if is_spare && vote.is_some() {
+                author.passes().note_spare(asked.elapsed());
+            }
             account.merge(&counts);
             account.add(Counter::CrossChecks, vote.is_some().into());
             Ok(vote)

@@ -89,7 +89,7 @@ impl Message {
 }
 
 calls! {
-    Control Ping {} -> ();
+    Control Ping {} -> Pulse;
 
     /// Gives a replica its tasks in a run, and waits up to `hold` for news of them.
     /// The reply is None if the replica needs the `setup`.
@@ -224,4 +224,7 @@ calls! {
 
     /// Asks whether a node has a brick's total in its memory, or is making it.
     Control HasTotal { run: RunId, tree: Tree, brick: BrickId } -> bool;
+
+    /// Takes back the question that a witness was asked. The reply is false if its pass has begun.
+    Control Withdraw { run: RunId, subject: Subject } -> bool;
 }

@@ -46,13 +46,14 @@ use halocline_store::{Contents, Manifest};
 use self::{exchange::AnswerMemo, makers::Services, opinions::Opinions, runs::Runs};
 use crate::{
     Outside,
+    crosscheck::withdrawn,
     local::LocalNode,
     reader::Reader,
     replicator::Replicator,
     wire::{
         Assignment, EncodedCells, GetContents, GetHalo, GetImported, GetManifest, GetOpinion,
         GetPartial, GetStretch, HaloReply, HasTotal, Opinion, PackedPartial, Presence, Release,
-        Report, Vote,
+        Report, Vote, Withdraw,
     },
 };
 
@@ -130,6 +131,10 @@ impl Worker {
         Ok(run.maker().exchange()?.has_total(call.tree, call.brick))
     }
 
+    pub(crate) async fn withdraw(&self, call: Withdraw) -> Result<bool> {
+        Ok(self.runs.get(call.run).is_none_or(|run| run.passes().withdraw(&call.subject)))
+    }
+
     pub(crate) async fn serve_halo(&self, call: GetHalo) -> Result<(HaloReply, Counters)> {
         let run = self.runs.wait_for(call.run).await?;
         let halo = run.maker().exchange()?.serve_halo(call).await?;
@@ -171,14 +176,20 @@ impl Worker {
 
     /// Acts as a witness: computes again what another node is about to give out.
     pub(crate) async fn serve_opinion(&self, mut call: GetOpinion) -> Result<Opinion> {
+        let no_vote = || Opinion { vote: None, counts: Counters::default() };
         if self.local.catalog.ensure_not_stalled().is_err() {
-            return Ok(Opinion { vote: None, counts: Counters::default() });
+            return Ok(no_vote());
         }
         let run = match call.loan.take() {
-            Some(loan) => self.runs.join(call.run, loan)?,
+            Some(loan) => {
+                self.runs.join(call.run, loan).inspect(|run| run.passes().renew(&call.subject))?
+            }
             None => self.runs.wait_for(call.run).await?,
         };
-        let hash = run.outlive(self.opinions.vote(run.clone(), call)).await?;
+        let hash = match run.outlive(self.opinions.vote(run.clone(), call)).await {
+            Err(cause) if cause == withdrawn() => return Ok(no_vote()),
+            hash => hash?,
+        };
         let vote = Vote { hash, presence: Presence::here(&self.local.catalog)? };
         self.local.platform.host.reached("opinion.before_send");
         Ok(Opinion { vote: Some(vote), counts: run.take_exchange_counts() })

@@ -30,6 +30,7 @@ use super::{
 };
 use crate::{
     Phase,
+    crosscheck::Passes,
     source::{Lockstep, Supply},
     timeouts,
     wire::{
@@ -77,6 +78,10 @@ impl Run {
 
     pub fn bytes_left(&self) -> u64 {
         self.context.bytes_left()
+    }
+
+    pub fn passes(&self) -> &Passes {
+        &self.context.passes
     }
 
     pub fn maker(&self) -> &Maker {

@@ -19,8 +19,8 @@ use super::{
     tree::{Asker, ColumnTree},
 };
 use crate::{
-    crosscheck::Role,
-    wire::{Partial, Portion, Term, Tree},
+    crosscheck::{Role, withdrawn},
+    wire::{Partial, Portion, Subject, Term, Tree},
     worker::inputs::{BrickInputs, Opened},
 };
 
@@ -136,10 +136,12 @@ impl<'a> ReduceOperator<'a> {
 
         let key = Digest::by_names(&(key, portion, seed.as_ref().map(|it| it.hash)));
         let is_stored = role == Role::Author && self.is_small_for(cells.len(self.reduce.axis));
-        let exchange = exchange.clone();
+        let (exchange, subject) = (exchange.clone(), tree.subject(Term::Brick(brick)));
         let pass = Box::pin(async move {
             let _room = room;
-            ReduceOperator::new(&exchange, operator).add_up(portion, vec![inputs], seed).await
+            ReduceOperator::new(&exchange, operator)
+                .add_up(portion, vec![inputs], seed, &subject)
+                .await
         });
         let making = async {
             context.resources.exchange_account().add(Counter::TotalsComputed, is_stored.into());
@@ -157,20 +159,20 @@ impl<'a> ReduceOperator<'a> {
     pub async fn total_at_once(
         &self,
         tree: &ColumnTree<'_>,
-        subtree: Subtree,
+        (subtree, term): (Subtree, Term),
         role: Role,
-    ) -> Option<Partial> {
+    ) -> Result<Option<Partial>> {
         let (exchange, operator) = (self.exchange, self.operator);
         let Exchange { context, plan, .. } = &**exchange;
         if subtree.level == 0 || !matches!(tree.portion(), Portion::Lanes { .. }) {
-            return None;
+            return Ok(None);
         }
         let bricks: Vec<_> = tree.column().bricks(subtree).take(BRICKS_AT_ONCE + 1).collect();
         let is_here =
             |&brick: &BrickId| context.routes.is_stored_here(plan.layout().shard_of(brick));
         if bricks.len() > BRICKS_AT_ONCE || !self.has_large_totals() || !bricks.iter().all(is_here)
         {
-            return None;
+            return Ok(None);
         }
         let (goals, depth) = (&plan.operator(operator).inputs, plan.depth(operator));
         let mut bytes = 0;
@@ -178,13 +180,16 @@ impl<'a> ReduceOperator<'a> {
             bytes += exchange.input_bytes(brick, goals).await;
         }
         if bytes > context.resources.summary_capacity(depth) {
-            return None;
+            return Ok(None);
         }
         let _room = context.resources.reserve_summary(depth, bytes, role).await;
         let inputs =
             bricks.iter().map(|&brick| exchange.summary_inputs(operator, brick, HaloFetch::Now));
-        let inputs = try_join_all(inputs).await.ok()?;
-        self.add_up(tree.portion(), inputs, None).await.ok()
+        let Ok(inputs) = try_join_all(inputs).await else { return Ok(None) };
+        match self.add_up(tree.portion(), inputs, None, &tree.subject(term)).await {
+            Err(cause) if cause == withdrawn() => Err(cause),
+            total => Ok(total.ok()),
+        }
     }
 
     /// Runs the passes that find a portion's total, over bricks that follow each other.
@@ -193,6 +198,7 @@ impl<'a> ReduceOperator<'a> {
         portion: Portion,
         bricks: Vec<BrickInputs>,
         seed: Option<Partial>,
+        subject: &Subject,
     ) -> Result<Partial> {
         let Exchange { context, plan, .. } = &**self.exchange;
         let (operator, axis, first) = (self.operator, self.reduce.axis, bricks[0].brick());
@@ -214,7 +220,7 @@ impl<'a> ReduceOperator<'a> {
         // One turn serves all the passes, so that the sums stay in the cache.
         let bytes = adding.passes().map(pass_bytes).max().unwrap_or(0) + adding.tally_bytes();
         let (ready, advance) = (Adding::poll_ready, Adding::advance);
-        let added = summarise(context, first, bytes, || adding, ready, advance).await?;
+        let added = summarise(context, (first, subject), bytes, || adding, ready, advance).await?;
         let lanes = added.into_totals().into_iter().map(|lane| context.computed("total", lane));
         Ok(Partial::of(lanes.collect()))
     }

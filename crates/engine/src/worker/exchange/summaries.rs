@@ -8,6 +8,7 @@ use tokio::time::{Instant, sleep};
 use crate::{
     Phase,
     local::{PRODUCER_BYTES, PollReady},
+    wire::Subject,
     worker::context::Context,
 };
 
@@ -22,20 +23,23 @@ pub fn pass_bytes(pass: &Pass) -> u64 {
 
 /// Waits for a turn at summarising, and then takes some work to its end, a few tiles at a time.
 ///
+/// It fails if the vote on its `subject` goes to another node before that turn has come.
 /// `start` is called once the turn has come, so that work in the queue holds little memory.
 /// `advance` does about one tile's work in at most `bytes`, and says whether any is left.
 pub async fn summarise<S: Send + 'static>(
     context: &Context,
-    brick: BrickId,
+    (brick, subject): (BrickId, &Subject),
     bytes: u64,
     start: impl FnOnce() -> S,
     poll_ready: PollReady<S>,
     advance: fn(&mut S) -> Result<bool>,
 ) -> Result<S> {
-    let _turn = context.resources.summary_turn(brick).await;
+    let open = context.passes.open(subject)?;
+    let _turn = open.begin(context.resources.summary_turn(brick)).await?;
     let _phase = context.progress.enter(brick, Phase::Summarising);
     let (started, account) = (Instant::now(), context.resources.exchange_account());
     let state = context.local.in_steps(account, bytes, start(), poll_ready, advance).await?;
+    context.passes.note_pass(started.elapsed());
     account.add(Counter::SummariseMicros, started.elapsed().as_micros() as u64);
     context.progress.note_finished(
         context.plan.layout().shard_of(brick),
