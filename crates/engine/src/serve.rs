@@ -63,6 +63,9 @@ impl Engine {
             Message::GetPartial(call) => reply(call, |call| self.worker.serve_partial(call)).await,
             Message::HasTotal(call) => reply(call, |call| self.worker.has_total(call)).await,
             Message::Withdraw(call) => reply(call, |call| self.worker.withdraw(call)).await,
+            Message::GetFinishedStages(call) => {
+                reply(call, |call| self.worker.finished_stages(call)).await
+            }
             Message::GetHalo(call) => reply(call, |call| self.worker.serve_halo(call)).await,
             Message::GetOpinion(call) => reply(call, |call| self.worker.serve_opinion(call)).await,
             Message::ForwardPing(call) => {

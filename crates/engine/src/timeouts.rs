@@ -102,6 +102,8 @@ pub const REJOIN: Duration = seconds(6);
 pub const ASSIGNMENT_WAIT: Duration = seconds(3);
 /// A worker drops a run that no coordinator has asked about for this long.
 pub const RUN_LEASE: Duration = seconds(20);
+/// Stages that have taken less than this are run again by a new coordinator.
+pub const QUICK_STAGES: Duration = seconds(1);
 /// How long the news that a job has ended is worth sending. A worker that misses it waits out its lease.
 pub const RELEASE: Duration = seconds(2);
 /// How often a coordinator, or a client's node, looks whether a job has been cancelled or moved.

@@ -26,7 +26,7 @@ pub struct StageSetup {
 }
 
 /// A job's sources, and the stages that it has finished.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Arrays(BTreeMap<Stored, Kept>);
 
 impl Arrays {
@@ -63,10 +63,19 @@ impl Arrays {
             placement: shards.into_iter().map(|(index, shard)| (index, holders(shard))).collect(),
             ..Located::default()
         };
+        self.add_located_stage(job, cells, located);
+    }
+
+    pub fn add_located_stage(&mut self, job: &Submission, cells: StageId, located: Located) {
         let index = cells.index as usize;
         let layout = job.layout_of(index).clone();
         let region = job.program.stages[index].output.clone();
         self.0.insert(Stored::Stage(index), Kept { cells, layout, region, located });
+    }
+
+    /// Where the stages before this one are.
+    pub fn stages_before(&self, stage: u32) -> Vec<Located> {
+        (0..stage as usize).map(|index| self.0[&Stored::Stage(index)].located.clone()).collect()
     }
 
     /// Whether any of these nodes holds some of a finished stage.
@@ -156,6 +165,7 @@ impl Arrays {
             placement,
             stripes: Vec::new(),
             striped,
+            finished: Vec::new(),
         };
         let heirs = heirs.filter(|_| index + 1 == submission.program.stages.len());
         Ok(StageSetup { spec, manifests, heirs: heirs.cloned().unwrap_or_default() })

@@ -22,6 +22,7 @@ use super::{
     observers::Observers,
     precedent::{self, Earlier},
     protection::Choice,
+    resume::resume,
     roll::Roll,
     shards,
     stage::{StageDriver, StageOutcome},
@@ -158,6 +159,9 @@ impl JobDriver {
         }
         self.costs.located = Instant::now();
         let mut index = 0;
+        if self.job.fence > 1 && self.last_stage() > 0 && self.initial.uploaded.is_none() {
+            index = resume(&self.local, &self.job, &mut self.arrays).await;
+        }
         loop {
             match self.try_stage(index).await {
                 ControlFlow::Continue(next) => index = next,
@@ -175,6 +179,9 @@ impl JobDriver {
             Ok(setup) => setup,
             Err(error) => return ControlFlow::Break(self.fail(error, None).await),
         };
+        if self.job.fence > 1 || self.costs.located.elapsed() > timeouts::QUICK_STAGES {
+            setup.spec.finished = self.arrays.stages_before(index);
+        }
         // Work that may have killed its nodes must not go on to others. Only the budget can tell a
         // new coordinator of that, and it fills again.
         if self.job.fence <= 2 && self.job.attempts.spent.max(self.budget.spent()) <= 1 {
@@ -458,7 +465,7 @@ impl JobDriver {
         Vec::from_iter(others.map(|it| it.peer.id)).into_iter()
     }
 
-    /// Passes the job to any other live node, which starts again from the first stage.
+    /// Passes the job to any other live node.
     async fn resign(&self) -> Ending {
         let Self { local, job, .. } = self;
         tracing::warn!(job = %job.id, "replicas cannot be reached from here; passing the job on");

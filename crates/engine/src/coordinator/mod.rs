@@ -31,6 +31,7 @@ mod place;
 mod precedent;
 mod protection;
 mod quota;
+mod resume;
 mod revive;
 mod ring;
 mod roll;

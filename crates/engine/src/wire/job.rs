@@ -52,6 +52,8 @@ pub struct Spec {
     pub stripes: Vec<StripePlan>,
     /// The arrays that have stripes, among its `reads` and its `base`.
     pub striped: BTreeSet<StageId>,
+    /// Where the stages before it are, for a new coordinator to go on from. It is empty if they were quick.
+    pub finished: Vec<Located>,
 }
 
 impl Spec {

@@ -14,6 +14,7 @@ mod stripes;
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
+use halocline_catalog::Located;
 use halocline_core::{BrickId, Counter, Counters, Digest, JobId, NodeId, Peer, Region, ShardId};
 use halocline_platform::Channel;
 use halocline_store::{Contents, Entry, Manifest};
@@ -227,4 +228,7 @@ calls! {
 
     /// Takes back the question that a witness was asked. The reply is false if its pass has begun.
     Control Withdraw { run: RunId, subject: Subject } -> bool;
+
+    /// Asks for the [`Spec::finished`] of the latest stage of a run's job that a worker knows of.
+    Control GetFinishedStages { first: RunId } -> Vec<Located>;
 }

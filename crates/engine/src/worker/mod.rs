@@ -40,6 +40,7 @@ mod shard;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use halocline_catalog::Located;
 use halocline_core::{Counters, Result, error};
 use halocline_store::{Contents, Manifest};
 
@@ -51,9 +52,9 @@ use crate::{
     reader::Reader,
     replicator::Replicator,
     wire::{
-        Assignment, EncodedCells, GetContents, GetHalo, GetImported, GetManifest, GetOpinion,
-        GetPartial, GetStretch, HaloReply, HasTotal, Opinion, PackedPartial, Presence, Release,
-        Report, Vote, Withdraw,
+        Assignment, EncodedCells, GetContents, GetFinishedStages, GetHalo, GetImported,
+        GetManifest, GetOpinion, GetPartial, GetStretch, HaloReply, HasTotal, Opinion,
+        PackedPartial, Presence, Release, Report, Vote, Withdraw,
     },
 };
 
@@ -115,6 +116,10 @@ impl Worker {
     pub(crate) async fn release(&self, call: Release) -> Result<()> {
         self.runs.release(&call);
         Ok(())
+    }
+
+    pub(crate) async fn finished_stages(&self, call: GetFinishedStages) -> Result<Vec<Located>> {
+        self.runs.latest_after(call.first).map_or(Ok(Vec::new()), |run| run.finished_stages())
     }
 
     pub(crate) async fn serve_partial(

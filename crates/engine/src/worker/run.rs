@@ -12,6 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::FutureExt;
+use halocline_catalog::Located;
 use halocline_core::{BrickId, Counters, Digest, Result, ShardId, error, panics};
 use halocline_store::Manifest;
 use parking_lot::Mutex;
@@ -92,6 +93,11 @@ impl Run {
     pub fn take_routes_of(&self, newer: &Setup) -> Result<()> {
         self.context.routes.replace_with(postcard::from_bytes::<Spec>(&newer.spec)?.placement);
         Ok(())
+    }
+
+    /// See [`Spec::finished`].
+    pub fn finished_stages(&self) -> Result<Vec<Located>> {
+        Ok(postcard::from_bytes::<Spec>(&self.context.sent_spec)?.finished)
     }
 
     pub fn add_sources(&self, setup: Setup) {

@@ -29,6 +29,15 @@ impl Runs {
         self.table.borrow().get(&id).cloned()
     }
 
+    /// The run of the latest stage that belongs to the same try at a job as this one.
+    pub fn latest_after(&self, first: RunId) -> Option<Arc<Run>> {
+        let is_same_try = |id: &RunId| {
+            (id.stage.job, id.attempt, id.variant)
+                == (first.stage.job, first.attempt, first.variant)
+        };
+        self.table.borrow().iter().rfind(|(id, _)| is_same_try(id)).map(|(_, run)| run.clone())
+    }
+
     pub fn find_map<T>(&self, find: impl Fn(&Arc<Run>) -> Option<T>) -> Option<T> {
         self.table.borrow().values().find_map(find)
     }

@@ -1,11 +1,14 @@
-//! Jobs of several stages that cannot be finished.
+//! Jobs of several stages that cannot be finished, or lose their coordinator.
+
+use std::time::Duration;
 
 use fastrand::Rng;
 use halocline_catalog::JobState;
+use halocline_core::StageId;
 use halocline_sim::{Client, Cluster, Setup, repaired};
 use serde_json::{Value, json};
 
-use crate::{SECOND, committed, noise, rot::bricks};
+use crate::{SECOND, committed, endings::coordinator, noise, play, rot::bricks};
 
 /// The first stage reads only the array `c`, and the second reads `a`.
 fn less_the_others_mean() -> Value {
@@ -58,4 +61,26 @@ fn a_job_that_fails_in_its_first_stage_lists_only_the_chunks_that_need_the_lost_
     ]);
     let share = unfinished_share(&steps);
     assert!(0.0 < share && share < 1.0, "{share}");
+}
+
+#[test]
+fn a_new_coordinator_does_not_read_a_finished_stage_again() {
+    let cluster = Cluster::new(Setup { dead_after: 600 * SECOND, ..Setup::new(0) });
+    play(&cluster, async |client, source| {
+        let (other, _) = committed(client, client.upload("c", noise(3)).await).await;
+        let set_disk_time = |time| cluster.machines.iter().for_each(|it| it.set_disk_time(time));
+        set_disk_time(SECOND);
+        let steps = less_the_others_mean();
+        let job = client.derive_from(&source, &[other], &steps, "b").await.unwrap();
+        let second = StageId { job: job.id, index: 1 };
+        cluster.until(|| cluster.machines.iter().any(|it| !bricks(it, second).is_empty())).await;
+        let lost = coordinator(&cluster, &job);
+        cluster.machines[lost].crash();
+        let job = client.wait(&job).await;
+        set_disk_time(Duration::ZERO);
+        let (_, job) = committed(client, job).await;
+        assert_eq!(job.fence, 2);
+        assert_eq!(job.stats.counts["cross_checks"], 0, "only the first stage has votes on totals");
+        cluster.boot(lost);
+    });
 }

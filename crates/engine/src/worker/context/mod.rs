@@ -46,7 +46,7 @@ pub struct Context {
     /// Cancelled when the run is stopped.
     pub stop: CancellationToken,
     /// Its [`Spec`], as it was sent.
-    sent_spec: Bytes,
+    pub sent_spec: Bytes,
     trust_checks_within: Duration,
     /// The bytes that it goes through on the average node, and the bricks that it makes there.
     bytes: u64,
