@@ -61,8 +61,8 @@ pub const PASSES: u32 = 1024;
 pub const READ_BYTES: u64 = 64 << 20;
 /// Bytes of a brick of a new array.
 pub const BRICK_BYTES: u64 = 64 << 20;
-/// Bricks of an array.
-pub const BRICKS: u64 = 1 << 24;
+/// Bricks of an array. One of the largest size has room for bricks that are a quarter full.
+pub const BRICKS: u64 = 4 * ARRAY_BYTES / BRICK_BYTES;
 /// Packings named with one uploaded part. As many still fit in a URL.
 pub const PART_PACKINGS: usize = 1024;
 /// Jobs and uploads that are running.

@@ -253,8 +253,7 @@ pub fn shards_read(job: &Submission, source: usize) -> Vec<u32> {
 pub fn with_all_voters(placement: &Placement, catalog: &Catalog) -> Placement {
     let (members, copies) = (catalog.members(), catalog.copies() as usize);
     let racks = Racks::for_members(&members, copies);
-    let voters = |shard: u32| {
-        let mut nodes = placement.replicas(shard);
+    let voters = |mut nodes: Vec<Peer>| {
         let after = nodes.first().map_or(0, |it| members.partition_point(|m| m.peer.id <= it.id));
         nodes.retain(|node| catalog.hears(node.id));
         while nodes.len() < copies {
@@ -266,9 +265,15 @@ pub fn with_all_voters(placement: &Placement, catalog: &Catalog) -> Placement {
             let Some(next) = others.min_by_key(cost) else { break };
             nodes.push(next.peer.clone());
         }
-        (shard, nodes)
+        nodes
     };
-    placement.shards().filter(|&shard| !Stripe::is_parity(shard)).map(voters).collect()
+    // Each search goes through all the members, so it is made once for all of a holder's shards.
+    let mut found = BTreeMap::new();
+    let of_shard = |shard| {
+        let nodes = found.entry(placement.replicas(shard));
+        (shard, nodes.or_insert_with_key(|holders| voters(holders.clone())).clone())
+    };
+    placement.shards().filter(|&shard| !Stripe::is_parity(shard)).map(of_shard).collect()
 }
 
 /// Gives other nodes each shard whose own have all gone, if a stage [only moves cells](Spec::only_moves_cells).

@@ -12,6 +12,11 @@ use crate::{
 
 /// An array gets more shards only while each has this many bricks or columns, so they stay even.
 const LEAST_DEALT_A_SHARD: u64 = 4;
+/// A large array has further shards, so that it can spread over more disks and over nodes that join
+/// later. Each keeps at least these bytes. They number at most so many for each node, and in all.
+const LARGE_SHARD_BYTES: u64 = 4 << 30;
+const MOST_SHARDS_A_NODE: usize = 32;
+const MOST_FURTHER_SHARDS: usize = 4096;
 
 impl Coordinator {
     /// Lays out and places a program's output. The shards of an edit's `base` stay where they are.
@@ -45,7 +50,8 @@ impl Coordinator {
             Unavailable,
             "{copies} copies need {copies} live nodes, and there are {alive}"
         );
-        let choose = |schema: &Schema| self.choose_layout(schema, alive);
+        let choose =
+            |schema: &Schema| choose_layout(schema, alive, self.local.settings.brick_bytes);
         let fits = |(tried, _): &(Layout, _)| given.as_ref().is_none_or(|given| given == tried);
         let (tried_layout, tried) = last_try.filter(fits).unzip();
         let layout = given.or(tried_layout).unwrap_or_else(|| match base {
@@ -77,21 +83,22 @@ impl Coordinator {
         });
         Ok(dealing.await)
     }
+}
 
-    fn choose_layout(&self, schema: &Schema, nodes: usize) -> Layout {
-        let bytes =
-            self.local.settings.brick_bytes.unwrap_or_else(|| brick_bytes(schema.bytes(), nodes));
-        let in_shards = |most| {
-            let shards = (nodes * ring::rounds(nodes, most)) as u32;
-            Layout::choose(schema, bytes.min(limits::BRICK_BYTES), shards)
-                .in_columns(&schema.region)
-        };
-        let narrow = in_shards(0);
-        let positions = narrow.positions(&schema.region);
-        let dealt_together =
-            if narrow.deals_columns() { positions.len(narrow.time_axis) } else { 1 };
-        in_shards((positions.cells() / dealt_together / LEAST_DEALT_A_SHARD) as usize)
-    }
+fn choose_layout(schema: &Schema, nodes: usize, given_bytes: Option<u64>) -> Layout {
+    let bytes = given_bytes.unwrap_or_else(|| brick_bytes(schema.bytes(), nodes));
+    let in_shards = |shards: usize| {
+        Layout::choose(schema, bytes.min(limits::BRICK_BYTES), shards as u32)
+            .in_columns(&schema.region)
+    };
+    let narrow = in_shards(nodes * ring::rounds(nodes, 0));
+    let positions = narrow.positions(&schema.region);
+    let dealt_together = if narrow.deals_columns() { positions.len(narrow.time_axis) } else { 1 };
+    let most = (positions.cells() / dealt_together / LEAST_DEALT_A_SHARD) as usize;
+    let groups = nodes * ring::rounds(nodes, most);
+    let most = most.min((schema.bytes() / LARGE_SHARD_BYTES) as usize);
+    let most = most.min(MOST_SHARDS_A_NODE * nodes).min(MOST_FURTHER_SHARDS);
+    in_shards(groups * (most / groups).max(1))
 }
 
 struct Dealer {
@@ -210,6 +217,42 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+
+    fn ocean(shape: [u64; 4], chunks: [u64; 4]) -> Schema {
+        let dims = ["time", "depth", "lat", "lon"].map(String::from).to_vec();
+        Schema::new(dims, halocline_core::DType::Float32, &shape, chunks.into()).unwrap()
+    }
+
+    #[test]
+    fn an_array_of_788_terabytes_fits_whatever_its_chunks() {
+        let shape = [20_000, 50, 10_000, 19_700];
+        let sides: [&[u64]; 4] = [
+            &[1, 24, 365, 20_000],
+            &[1, 10, 50],
+            &[100, 720, 2500, 10_000],
+            &[100, 1440, 4925, 19_700],
+        ];
+        let mut past_the_old_limit = 0;
+        for at in halocline_core::Region::of_shape(&sides.map(|it| it.len() as u64)).points() {
+            let schema = ocean(shape, std::array::from_fn(|axis| sides[axis][at[axis] as usize]));
+            let layout = choose_layout(&schema, 1000, None);
+            check_brick_count(&layout, &schema).unwrap();
+            past_the_old_limit += u32::from(layout.positions(&schema.region).cells() > 1 << 24);
+        }
+        assert!(past_the_old_limit > 0);
+        eprintln!("PAST {past_the_old_limit}");
+    }
+
+    #[test]
+    fn a_large_archive_on_few_nodes_has_shards_for_many_and_keeps_its_columns_whole() {
+        let shards = |depth, nodes| {
+            let schema = ocean([20_000, depth, 2560, 6000], [1, 1, 1280, 1200]);
+            let layout = choose_layout(&schema, nodes, None);
+            assert!(layout.deals_columns());
+            layout.shard_count()
+        };
+        assert_eq!([shards(32, 12), shards(32, 40), shards(32, 1000)], [384, 1280, 7000]);
+    }
 
     #[test]
     fn dealing_keeps_copies_apart_and_balances_nodes() {
