@@ -62,7 +62,7 @@ impl Engine {
             Message::Inspect(call) => reply(call, |call| self.coordinator.inspect_here(call)).await,
             Message::GetPartial(call) => reply(call, |call| self.worker.serve_partial(call)).await,
             Message::HasTotal(call) => reply(call, |call| self.worker.has_total(call)).await,
-            Message::Withdraw(call) => reply(call, |call| self.worker.withdraw(call)).await,
+            Message::Defer(call) => reply(call, |call| self.worker.defer(call)).await,
             Message::GetFinishedStages(call) => {
                 reply(call, |call| self.worker.finished_stages(call)).await
             }

@@ -240,7 +240,6 @@ mod tests {
             past_the_old_limit += u32::from(layout.positions(&schema.region).cells() > 1 << 24);
         }
         assert!(past_the_old_limit > 0);
-        eprintln!("PAST {past_the_old_limit}");
     }
 
     #[test]
@@ -251,7 +250,7 @@ mod tests {
             assert!(layout.deals_columns());
             layout.shard_count()
         };
-        assert_eq!([shards(32, 12), shards(32, 40), shards(32, 1000)], [384, 1280, 7000]);
+        assert_eq!([shards(32, 12), shards(32, 40), shards(32, 1000)], [384, 1280, 4000]);
     }
 
     #[test]

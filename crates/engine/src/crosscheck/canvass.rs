@@ -13,13 +13,16 @@ use futures::{
     stream::FuturesUnordered,
 };
 use halocline_catalog::Catalog;
-use halocline_core::{Counter, Digest, Error, NodeId, Peer, Result, ensure};
+use halocline_core::{Counter, Digest, Error, NodeId, Peer, Result, ensure, error};
 use halocline_platform::Account;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::{
+    sync::SemaphorePermit,
+    time::{Instant, sleep, sleep_until, timeout},
+};
 
 use super::{
+    Passes,
     vote::{Ballot, QUORUM},
-    withdrawn,
 };
 use crate::{
     local::{Avoid, Peers},
@@ -62,8 +65,13 @@ pub trait Panel: Sync {
         false
     }
 
-    /// Takes the question back from a late node. False if it has begun on it.
-    fn withdraw<'a>(&'a self, _node: &'a Peer) -> BoxFuture<'a, bool> {
+    /// What limits the spares that are asked in place of late nodes.
+    fn passes(&self) -> Option<&Passes> {
+        None
+    }
+
+    /// Has a late node put the question off. False if it has begun on it.
+    fn defer<'a>(&'a self, _node: &'a Peer) -> BoxFuture<'a, bool> {
         Box::pin(async { true })
     }
 
@@ -105,8 +113,9 @@ impl Canvass<'_> {
         // A node that is stuck or overdue is not awaited, though its answer still counts.
         let (mut asked, mut awaited) = (FuturesUnordered::new(), Vec::new());
         let mut patience = None;
-        // The wait for the last vote, and how many nodes have been late with it.
-        let (mut last_call, mut late_nodes) = (Fuse::terminated(), 0);
+        let mut loan = None;
+        // The wait for the last vote, and how many nodes have been asked.
+        let (mut last_call, mut asks) = (Fuse::terminated(), 0usize);
         loop {
             let agreed = ballot.winner();
             let wanted = ballot.votes_wanted().saturating_sub(value.is_none().into());
@@ -119,6 +128,7 @@ impl Canvass<'_> {
                     second_tries.remove(place?)
                 };
                 let Some(node) = next.or_else(second_try) else { break };
+                asks += 1;
                 let stamp = self.catalog.roster_stamp().max(ballot.latest_start());
                 asked.push(self.hear(node.clone(), is_spare).map(move |it| (it, is_spare, stamp)));
                 if self.catalog.hears(node.id)
@@ -135,7 +145,7 @@ impl Canvass<'_> {
                 return Ok((value, Outcome { ballot, agreed }));
             }
             if agreed.is_none() && ballot.votes_wanted() == 1 && last_call.is_terminated() {
-                let has_another = || {
+                let mut has_another = || {
                     !witnesses.is_empty()
                         || spares.get_or_insert_with(|| self.panel.spares().into_iter()).len() > 0
                 };
@@ -144,7 +154,9 @@ impl Canvass<'_> {
                     && let Some(margin) = self.panel.margin(started.elapsed())
                     && has_another()
                 {
-                    last_call = self.lateness(last, margin * (1 << late_nodes)).boxed().fuse();
+                    // Each further node must borrow the source, and is given twice as long as the last.
+                    let stretch = 1 << asks.saturating_sub(QUORUM - 1);
+                    last_call = self.lateness(last, margin * stretch, loan.take()).boxed().fuse();
                 }
             }
             tokio::select! {
@@ -172,13 +184,12 @@ impl Canvass<'_> {
                     ballot.cast(self.catalog.me().id, Presence::THROUGHOUT, vote, self.suspects);
                     (value, patience) = (Some(own), Some(self.max_wait + 4 * started.elapsed()));
                 }
-                late = &mut last_call, if !last_call.is_terminated() => {
-                    self.account.add(Counter::Hedges, 1);
+                (late, lent) = &mut last_call, if !last_call.is_terminated() => {
                     if late == self.catalog.me().id {
-                        return Err(withdrawn());
+                        return Err(error!(Unavailable, "a replica was late, and gave way to the others"));
                     }
                     awaited.retain(|peer| peer.id != late);
-                    late_nodes += 1;
+                    loan = lent;
                 }
                 silent = self.overdue(&awaited, !witnesses.is_empty(), patience) => {
                     last_call = Fuse::terminated();
@@ -191,24 +202,35 @@ impl Canvass<'_> {
     }
 
     /// Ends once the last vote should be had from another node: after the `margin`, or after twice
-    /// that if this one has begun on it by then.
-    async fn lateness(&self, node: Peer, margin: Duration) -> NodeId {
+    /// that if this one has begun on it by then. It gives the `loan` that the other node is to use.
+    async fn lateness<'s>(
+        &'s self,
+        node: Peer,
+        margin: Duration,
+        mut loan: Option<SemaphorePermit<'s>>,
+    ) -> (NodeId, Option<SemaphorePermit<'s>>) {
         self.peers.wait(margin).await;
-        if node == *self.catalog.me() && !self.panel.may_give_way() {
-            return pending().await;
+        if node == *self.catalog.me() {
+            if !self.panel.may_give_way() {
+                return pending().await;
+            }
+        } else if let (None, Some(passes)) = (&loan, self.panel.passes()) {
+            loan = Some(passes.loan().await);
         }
         let deadline = Instant::now() + margin;
-        if timeout(margin, self.panel.withdraw(&node)).await == Ok(false) {
+        // A deferred pass is seldom made, so only one that goes on counts as a hedge.
+        if timeout(margin, self.panel.defer(&node)).await != Ok(true) {
             sleep_until(deadline).await;
+            self.account.add(Counter::Hedges, 1);
         }
-        node.id
+        (node.id, loan)
     }
 
     /// In a large job, a stuck witness is given up only once this node has voted. All its queued
     /// votes would otherwise move at once, although it may soon recover.
     fn avoid(&self, has_voted: bool) -> Avoid {
         match has_voted || self.account.priority().is_small() {
-            true => Avoid::stuck(self.account),
+            true => Avoid::sparingly(self.account),
             false => Avoid::Stuck(Duration::MAX),
         }
     }

@@ -4,13 +4,12 @@ use std::{pin::pin, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
 use halocline_core::{Counter, Digest, Peer, Result, error};
-use tokio::time::Instant;
 
-use super::{Claim, CrossCheck, Panel, Reach, probe};
+use super::{Claim, CrossCheck, Panel, Passes, Reach, probe};
 use crate::{
     local::Avoid,
     timeouts,
-    wire::{ForwardQuestion, GetOpinion, Opinion, Subject, Vote, Withdraw},
+    wire::{Defer, ForwardQuestion, GetOpinion, Opinion, Subject, Term, Vote},
 };
 
 /// Two spare witnesses settle any dispute, and two more may have failed.
@@ -56,7 +55,11 @@ impl Panel for Checkers<'_> {
 
     fn margin(&self, took: Duration) -> Option<Duration> {
         let least = match self.claim.subject {
-            Subject::Partial { .. } | Subject::Boundary { .. } => timeouts::HICCUP,
+            Subject::Partial { term: Term::Brick(_), .. } | Subject::Boundary { .. } => {
+                timeouts::HICCUP
+            }
+            // A witness of a sum waits for other nodes too.
+            Subject::Partial { .. } => timeouts::SLOW_SUMMARY,
             // A replica answers from its hashes, where a spare must borrow the whole brick.
             Subject::Rim { .. } => self.max_silence(),
             Subject::Imported(_) => return None,
@@ -71,9 +74,13 @@ impl Panel for Checkers<'_> {
             && author.passes().is_open(&self.claim.subject)
     }
 
-    fn withdraw<'a>(&'a self, node: &'a Peer) -> BoxFuture<'a, bool> {
+    fn passes(&self) -> Option<&Passes> {
+        Some(self.crosscheck.author.passes())
+    }
+
+    fn defer<'a>(&'a self, node: &'a Peer) -> BoxFuture<'a, bool> {
         let CrossCheck { run, peers, account, .. } = self.crosscheck;
-        let call = Withdraw { run: *run, subject: self.claim.subject.clone() };
+        let call = Defer { run: *run, subject: self.claim.subject.clone() };
         Box::pin(async move { peers.send(node, call, Some(account)).await.unwrap_or(true) })
     }
 
@@ -82,12 +89,8 @@ impl Panel for Checkers<'_> {
             (self.crosscheck, self.claim.subject.clone());
         let loan = is_spare.then(|| author.loan(&subject));
         Box::pin(async move {
-            let asked = Instant::now();
             let opinion = self.hear(&node, GetOpinion { run: *run, subject, loan }).await?;
             let Some(Opinion { vote, counts }) = opinion else { return Ok(None) };
-            if is_spare && vote.is_some() {
-                author.passes().note_spare(asked.elapsed());
-            }
             account.merge(&counts);
             account.add(Counter::CrossChecks, vote.is_some().into());
             Ok(vote)

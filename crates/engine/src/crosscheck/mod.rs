@@ -29,7 +29,7 @@ use futures::{TryFutureExt, future::BoxFuture};
 use halocline_catalog::{Catalog, Dispute, Sanction};
 use halocline_core::{Digest, ErrorKind, Peer, Result, ensure, error};
 use halocline_platform::Account;
-pub use passes::{Passes, withdrawn};
+pub use passes::Passes;
 pub use probe::{Reach, forward_ping, forward_question, probe};
 use tokio::{task::JoinHandle, time::sleep};
 

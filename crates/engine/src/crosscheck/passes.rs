@@ -1,15 +1,18 @@
-//! The passes that one node owes to votes, and taking back those that it is late with.
+//! The passes that one node owes to votes, and putting off those that it is late with.
 //!
 //! A value's three replicas each queue a pass for it, in the same order. Once two have voted, the third
-//! is late by a time that can be measured. Past a [margin](Passes::margin) its pass is *withdrawn*, and
-//! another node votes. A pass that has begun is not withdrawn. So a slow node makes all that it can,
-//! gives up only what it has fallen behind with, and nothing is made twice.
+//! is late by a time that can be measured. Past a [margin](Passes::margin) its pass is *deferred* to the
+//! end of its queue, and a spare is asked too. So a slow node goes on with passes that no spare has,
+//! and comes back to the deferred ones if the spares' links turn out to be slower still.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use halocline_core::{Digest, Error, Result, error};
+use halocline_core::Digest;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    time::Instant,
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::{timeouts, wire::Subject};
@@ -20,115 +23,115 @@ const DRIFT: u32 = 8;
 const PASSES_APART: u32 = 2;
 /// The weight of each new time in an average is one in this many.
 const MEMORY: u32 = 4;
+/// The spares that borrow from one author at once, in place of late nodes. More would only share
+/// its link, so votes move as fast as links allow.
+const LOANS: usize = 2;
 
 /// One run's passes on this node.
-#[derive(Default)]
-pub struct Passes(Mutex<State>);
+pub struct Passes {
+    state: Mutex<State>,
+    loans: Semaphore,
+}
 
 #[derive(Default)]
 struct State {
     /// By the hash of their subject.
     open: BTreeMap<Digest, Open>,
-    /// When each was withdrawn. It is refused for a while, so that all who want it go to the same node.
-    withdrawn: BTreeMap<Digest, Instant>,
-    /// How long a pass has lately taken here, and how long a spare has taken to vote.
+    /// Those that have just been deferred. A pass that queues only after that goes to the end too.
+    deferred: BTreeMap<Digest, Instant>,
+    /// How long a pass has lately taken.
     pass_time: Option<Duration>,
-    spare_time: Option<Duration>,
 }
 
 #[derive(Default)]
 struct Open {
     passes: usize,
     has_begun: bool,
-    withdrawal: CancellationToken,
+    deferral: CancellationToken,
 }
 
 /// A pass is waiting or running until this is dropped.
 pub struct OpenPass<'a> {
     owner: &'a Passes,
     name: Digest,
-    withdrawal: CancellationToken,
+    deferral: CancellationToken,
 }
 
-/// The failure of a pass that has been withdrawn.
-pub fn withdrawn() -> Error {
-    error!(Unavailable, "a replica was late, and has left the work to others")
+fn is_fresh(deferred: &Instant) -> bool {
+    deferred.elapsed() < timeouts::AVOIDANCE
 }
 
-fn is_fresh(withdrawn: &Instant) -> bool {
-    withdrawn.elapsed() < timeouts::AVOIDANCE
-}
-
-fn add_to_average(average: &mut Option<Duration>, time: Duration) {
-    *average = Some(average.map_or(time, |it| (it * (MEMORY - 1) + time) / MEMORY));
+impl Default for Passes {
+    fn default() -> Self {
+        Self { state: Mutex::default(), loans: Semaphore::new(LOANS) }
+    }
 }
 
 impl Passes {
-    /// Notes a pass that is about to queue. It fails if that has just been withdrawn.
-    pub fn open(&self, subject: &Subject) -> Result<OpenPass<'_>> {
-        let (name, mut state) = (Digest::of_value(subject), self.0.lock());
-        if state.withdrawn.get(&name).is_some_and(is_fresh) {
-            return Err(withdrawn());
-        }
+    /// Notes a pass that is about to queue.
+    pub fn open(&self, subject: &Subject) -> OpenPass<'_> {
+        let (name, mut state) = (Digest::of_value(subject), self.state.lock());
+        let is_deferred = state.deferred.get(&name).is_some_and(is_fresh);
         let open = state.open.entry(name).or_default();
-        if open.withdrawal.is_cancelled() {
-            open.withdrawal = CancellationToken::new();
+        if is_deferred {
+            open.deferral.cancel();
         }
         open.passes += 1;
-        Ok(OpenPass { owner: self, name, withdrawal: open.withdrawal.clone() })
+        OpenPass { owner: self, name, deferral: open.deferral.clone() }
     }
 
     pub fn is_open(&self, subject: &Subject) -> bool {
-        self.0.lock().open.contains_key(&Digest::of_value(subject))
+        self.state.lock().open.contains_key(&Digest::of_value(subject))
     }
 
-    /// False if the subject's pass has begun, and so goes on.
-    pub fn withdraw(&self, subject: &Subject) -> bool {
-        let (name, mut state) = (Digest::of_value(subject), self.0.lock());
+    /// False if the subject's pass has begun.
+    pub fn defer(&self, subject: &Subject) -> bool {
+        let (name, mut state) = (Digest::of_value(subject), self.state.lock());
         match state.open.get(&name) {
             Some(open) if open.has_begun => return false,
-            Some(open) => open.withdrawal.cancel(),
+            Some(open) => open.deferral.cancel(),
             None => {}
         }
-        state.withdrawn.retain(|_, at| is_fresh(at));
-        state.withdrawn.insert(name, Instant::now());
+        state.deferred.retain(|_, at| is_fresh(at));
+        state.deferred.insert(name, Instant::now());
         true
     }
 
-    /// Lets a subject have a pass again, since no other node would vote on it.
-    pub fn renew(&self, subject: &Subject) {
-        self.0.lock().withdrawn.remove(&Digest::of_value(subject));
-    }
-
     pub fn note_pass(&self, took: Duration) {
-        add_to_average(&mut self.0.lock().pass_time, took);
+        let average = &mut self.state.lock().pass_time;
+        *average = Some(average.map_or(took, |it| (it * (MEMORY - 1) + took) / MEMORY));
     }
 
-    pub fn note_spare(&self, took: Duration) {
-        add_to_average(&mut self.0.lock().spare_time, took);
-    }
-
-    /// How late the last vote may be, if the others `took` this long. It grows with what a spare
-    /// takes, so fewer votes move as the links fill up.
+    /// How late the last vote may be, if the others `took` this long.
     pub fn margin(&self, took: Duration) -> Duration {
-        let State { pass_time, spare_time, .. } = *self.0.lock();
-        let apart = PASSES_APART * pass_time.unwrap_or(took);
-        apart.max(took / DRIFT).max(spare_time.unwrap_or_default())
+        (PASSES_APART * self.state.lock().pass_time.unwrap_or(took)).max(took / DRIFT)
+    }
+
+    /// Waits until this node can lend to one more spare.
+    pub async fn loan(&self) -> SemaphorePermit<'_> {
+        self.loans.acquire().await.expect("loans are never closed")
     }
 }
 
 impl OpenPass<'_> {
-    /// Waits for the pass's turn, unless it is withdrawn first.
-    pub async fn begin<T>(&self, turn: impl Future<Output = T>) -> Result<T> {
-        let turn = self.withdrawal.run_until_cancelled(turn).await.ok_or_else(withdrawn)?;
-        self.owner.0.lock().open.entry(self.name).and_modify(|open| open.has_begun = true);
-        Ok(turn)
+    /// Waits for the pass's `turn`, or for the `last_turn` once it is deferred.
+    pub async fn begin<T>(
+        &self,
+        turn: impl Future<Output = T>,
+        last_turn: impl Future<Output = T>,
+    ) -> T {
+        let turn = match self.deferral.run_until_cancelled(turn).await {
+            Some(turn) => turn,
+            None => last_turn.await,
+        };
+        self.owner.state.lock().open.entry(self.name).and_modify(|open| open.has_begun = true);
+        turn
     }
 }
 
 impl Drop for OpenPass<'_> {
     fn drop(&mut self) {
-        let mut state = self.owner.0.lock();
+        let mut state = self.owner.state.lock();
         let open = state.open.get_mut(&self.name).expect("the pass is open");
         open.passes -= 1;
         if open.passes == 0 {
@@ -139,7 +142,7 @@ impl Drop for OpenPass<'_> {
 
 #[cfg(test)]
 mod tests {
-    use std::future::{pending, ready};
+    use std::future::ready;
 
     use halocline_core::BrickId;
 
@@ -150,19 +153,18 @@ mod tests {
         Subject::Rim { read: 0, brick: BrickId(brick), times: HaloTimes::All }
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn only_a_pass_that_has_not_begun_is_withdrawn_and_only_for_a_while() {
-        let passes = Passes::default();
-        let [begun, queued] = [0, 1].map(|it| passes.open(&subject(it)).unwrap());
-        begun.begin(ready(())).await.unwrap();
-        assert_eq!([0, 1, 2].map(|it| passes.withdraw(&subject(it))), [false, true, true]);
-        assert_eq!(queued.begin(pending::<()>()).await, Err(withdrawn()));
+    async fn goes_last(pass: &OpenPass<'_>) -> bool {
+        pass.begin(ready(false), ready(true)).await
+    }
 
-        let opens = || [1, 2].map(|it| passes.open(&subject(it)).is_ok());
-        assert_eq!(opens(), [false, false]);
-        passes.renew(&subject(1));
-        assert_eq!(opens(), [true, false]);
+    #[tokio::test(start_paused = true)]
+    async fn only_a_pass_that_has_not_begun_is_deferred() {
+        let passes = Passes::default();
+        let [begun, queued] = [0, 1].map(|it| passes.open(&subject(it)));
+        assert!(!goes_last(&begun).await);
+        assert_eq!([0, 1, 2].map(|it| passes.defer(&subject(it))), [false, true, true]);
+        assert!(goes_last(&queued).await && goes_last(&passes.open(&subject(2))).await);
         tokio::time::sleep(timeouts::AVOIDANCE).await;
-        assert_eq!(opens(), [true, true]);
+        assert!(!goes_last(&passes.open(&subject(2))).await);
     }
 }

@@ -73,7 +73,11 @@ impl LocalNode {
         totals: Totals,
     ) -> Self {
         Self(Arc::new(Services {
-            peers: Peers::new(platform.network.clone(), catalog.clone(), platform.disk_meter.clone()),
+            peers: Peers::new(
+                platform.network.clone(),
+                catalog.clone(),
+                platform.disk_meter.clone(),
+            ),
             memory: Memory::new(settings.memory_bytes),
             stretches: Cache::new(settings.memory_bytes),
             row_heads: RowHeads::default(),

@@ -36,8 +36,12 @@ pub enum Avoid {
 }
 
 impl Avoid {
-    pub fn stuck(account: &Account) -> Self {
-        Self::Stuck(timeouts::stuck_disk(account.priority().is_small()))
+    /// For votes and halos. A small job has few to move, and no time for each node to find out for itself.
+    pub fn sparingly(account: &Account) -> Self {
+        match account.priority().is_small() {
+            true => Self::slow(account),
+            false => Self::Stuck(timeouts::stuck_disk(false)),
+        }
     }
 
     pub fn slow(account: &Account) -> Self {

@@ -226,8 +226,8 @@ calls! {
     /// Asks whether a node has a brick's total in its memory, or is making it.
     Control HasTotal { run: RunId, tree: Tree, brick: BrickId } -> bool;
 
-    /// Takes back the question that a witness was asked. The reply is false if its pass has begun.
-    Control Withdraw { run: RunId, subject: Subject } -> bool;
+    /// Has a late witness put its pass off until it has no other. The reply is false if that has begun.
+    Control Defer { run: RunId, subject: Subject } -> bool;
 
     /// Asks for the [`Spec::finished`] of the latest stage of a run's job that a worker knows of.
     Control GetFinishedStages { first: RunId } -> Vec<Located>;

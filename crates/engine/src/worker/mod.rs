@@ -47,14 +47,13 @@ use halocline_store::{Contents, Manifest};
 use self::{exchange::AnswerMemo, makers::Services, opinions::Opinions, runs::Runs};
 use crate::{
     Outside,
-    crosscheck::withdrawn,
     local::LocalNode,
     reader::Reader,
     replicator::Replicator,
     wire::{
-        Assignment, EncodedCells, GetContents, GetFinishedStages, GetHalo, GetImported,
+        Assignment, Defer, EncodedCells, GetContents, GetFinishedStages, GetHalo, GetImported,
         GetManifest, GetOpinion, GetPartial, GetStretch, HaloReply, HasTotal, Opinion,
-        PackedPartial, Presence, Release, Report, Vote, Withdraw,
+        PackedPartial, Presence, Release, Report, Vote,
     },
 };
 
@@ -136,8 +135,8 @@ impl Worker {
         Ok(run.maker().exchange()?.has_total(call.tree, call.brick))
     }
 
-    pub(crate) async fn withdraw(&self, call: Withdraw) -> Result<bool> {
-        Ok(self.runs.get(call.run).is_none_or(|run| run.passes().withdraw(&call.subject)))
+    pub(crate) async fn defer(&self, call: Defer) -> Result<bool> {
+        Ok(self.runs.get(call.run).is_none_or(|run| run.passes().defer(&call.subject)))
     }
 
     pub(crate) async fn serve_halo(&self, call: GetHalo) -> Result<(HaloReply, Counters)> {
@@ -181,20 +180,14 @@ impl Worker {
 
     /// Acts as a witness: computes again what another node is about to give out.
     pub(crate) async fn serve_opinion(&self, mut call: GetOpinion) -> Result<Opinion> {
-        let no_vote = || Opinion { vote: None, counts: Counters::default() };
         if self.local.catalog.ensure_not_stalled().is_err() {
-            return Ok(no_vote());
+            return Ok(Opinion { vote: None, counts: Counters::default() });
         }
         let run = match call.loan.take() {
-            Some(loan) => {
-                self.runs.join(call.run, loan).inspect(|run| run.passes().renew(&call.subject))?
-            }
+            Some(loan) => self.runs.join(call.run, loan)?,
             None => self.runs.wait_for(call.run).await?,
         };
-        let hash = match run.outlive(self.opinions.vote(run.clone(), call)).await {
-            Err(cause) if cause == withdrawn() => return Ok(no_vote()),
-            hash => hash?,
-        };
+        let hash = run.outlive(self.opinions.vote(run.clone(), call)).await?;
         let vote = Vote { hash, presence: Presence::here(&self.local.catalog)? };
         self.local.platform.host.reached("opinion.before_send");
         Ok(Opinion { vote: Some(vote), counts: run.take_exchange_counts() })

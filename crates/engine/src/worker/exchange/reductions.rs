@@ -19,7 +19,7 @@ use super::{
     tree::{Asker, ColumnTree},
 };
 use crate::{
-    crosscheck::{Role, withdrawn},
+    crosscheck::Role,
     wire::{Partial, Portion, Subject, Term, Tree},
     worker::inputs::{BrickInputs, Opened},
 };
@@ -161,18 +161,18 @@ impl<'a> ReduceOperator<'a> {
         tree: &ColumnTree<'_>,
         (subtree, term): (Subtree, Term),
         role: Role,
-    ) -> Result<Option<Partial>> {
+    ) -> Option<Partial> {
         let (exchange, operator) = (self.exchange, self.operator);
         let Exchange { context, plan, .. } = &**exchange;
         if subtree.level == 0 || !matches!(tree.portion(), Portion::Lanes { .. }) {
-            return Ok(None);
+            return None;
         }
         let bricks: Vec<_> = tree.column().bricks(subtree).take(BRICKS_AT_ONCE + 1).collect();
         let is_here =
             |&brick: &BrickId| context.routes.is_stored_here(plan.layout().shard_of(brick));
         if bricks.len() > BRICKS_AT_ONCE || !self.has_large_totals() || !bricks.iter().all(is_here)
         {
-            return Ok(None);
+            return None;
         }
         let (goals, depth) = (&plan.operator(operator).inputs, plan.depth(operator));
         let mut bytes = 0;
@@ -180,16 +180,13 @@ impl<'a> ReduceOperator<'a> {
             bytes += exchange.input_bytes(brick, goals).await;
         }
         if bytes > context.resources.summary_capacity(depth) {
-            return Ok(None);
+            return None;
         }
         let _room = context.resources.reserve_summary(depth, bytes, role).await;
         let inputs =
             bricks.iter().map(|&brick| exchange.summary_inputs(operator, brick, HaloFetch::Now));
-        let Ok(inputs) = try_join_all(inputs).await else { return Ok(None) };
-        match self.add_up(tree.portion(), inputs, None, &tree.subject(term)).await {
-            Err(cause) if cause == withdrawn() => Err(cause),
-            total => Ok(total.ok()),
-        }
+        let inputs = try_join_all(inputs).await.ok()?;
+        self.add_up(tree.portion(), inputs, None, &tree.subject(term)).await.ok()
     }
 
     /// Runs the passes that find a portion's total, over bricks that follow each other.

@@ -362,8 +362,14 @@ pub async fn ask_for_halo(
     let call = GetHalo { run: context.id, operator, brick, region, times, taker: local.me().id };
     let max_wait = plan.max_wait(operator, timeouts::SLOW_SUMMARY);
     let (nodes, grace) = (context.routes.replicas(brick), || context.progress.standstill());
-    let asking =
-        local.peers.any_with_grace(nodes, &call, Avoid::stuck(account), max_wait, grace, account);
+    let asking = local.peers.any_with_grace(
+        nodes,
+        &call,
+        Avoid::sparingly(account),
+        max_wait,
+        grace,
+        account,
+    );
     let (reply, counts) = asking.await.inspect_err(|it| context.progress.note_failed_call(it))?;
     account.merge(&counts);
     account.add(Counter::MostRounds, 1);

@@ -15,6 +15,9 @@ use crate::{
 /// A sound node's queue may be this many times as long as another's.
 const LONGER_QUEUE: u32 = 3;
 
+/// Its turn comes after that of any brick.
+const LAST: BrickId = BrickId(u64::MAX);
+
 /// The memory to reserve for a pass, including the stored bytes that are read ahead of it.
 pub fn pass_bytes(pass: &Pass) -> u64 {
     let memory = pass.memory();
@@ -23,7 +26,7 @@ pub fn pass_bytes(pass: &Pass) -> u64 {
 
 /// Waits for a turn at summarising, and then takes some work to its end, a few tiles at a time.
 ///
-/// It fails if the vote on its `subject` goes to another node before that turn has come.
+/// It goes to the end of the queue if this node is late with its vote on the `subject`.
 /// `start` is called once the turn has come, so that work in the queue holds little memory.
 /// `advance` does about one tile's work in at most `bytes`, and says whether any is left.
 pub async fn summarise<S: Send + 'static>(
@@ -34,12 +37,18 @@ pub async fn summarise<S: Send + 'static>(
     poll_ready: PollReady<S>,
     advance: fn(&mut S) -> Result<bool>,
 ) -> Result<S> {
-    let open = context.passes.open(subject)?;
-    let _turn = open.begin(context.resources.summary_turn(brick)).await?;
+    let (open, resources) = (context.passes.open(subject), &context.resources);
+    let is_own = context.routes.is_stored_here(context.plan.layout().shard_of(brick));
+    let _turn = match is_own {
+        true => open.begin(resources.summary_turn(brick), resources.summary_turn(LAST)).await,
+        false => open.begin(resources.borrowing_turn(), resources.borrowing_turn()).await,
+    };
     let _phase = context.progress.enter(brick, Phase::Summarising);
     let (started, account) = (Instant::now(), context.resources.exchange_account());
     let state = context.local.in_steps(account, bytes, start(), poll_ready, advance).await?;
-    context.passes.note_pass(started.elapsed());
+    if is_own {
+        context.passes.note_pass(started.elapsed());
+    }
     account.add(Counter::SummariseMicros, started.elapsed().as_micros() as u64);
     context.progress.note_finished(
         context.plan.layout().shard_of(brick),
@@ -56,7 +65,7 @@ pub async fn summarise<S: Send + 'static>(
 /// out of work it ends at once.
 pub async fn grace(context: &Context) {
     let (resources, started) = (&context.resources, Instant::now());
-    join(async { drop(resources.summary_turn(BrickId(u64::MAX)).await) }, async {
+    join(async { drop(resources.summary_turn(LAST).await) }, async {
         drop(resources.output_turn().await)
     })
     .await;

@@ -143,7 +143,8 @@ impl<'a> ColumnTree<'a> {
         let dtype = partials::dtype(plan, self.tree.operator, term);
         let (peers, grace) = (&context.local.peers, || context.progress.standstill());
         // A node that is behind with a scan comes late to its totals. A reduction's votes move one by one.
-        let avoid = if self.reduction().is_some() { Avoid::stuck } else { Avoid::slow }(account);
+        let avoid =
+            if self.reduction().is_some() { Avoid::sparingly } else { Avoid::slow }(account);
         let mut retries = 1..nodes.len();
         loop {
             let asking =
@@ -353,13 +354,13 @@ impl<'a> ColumnTree<'a> {
             Asker::Block { top: terms::block(term).expect("only a leaf is in no block"), role };
         match (self.reduction(), term) {
             (Some(reduction), Term::Total(subtree)) => {
-                if let Some(total) = reduction.total_at_once(self, (subtree, term), role).await? {
+                if let Some(total) = reduction.total_at_once(self, (subtree, term), role).await {
                     return Ok(total);
                 }
             }
             (Some(reduction), Term::Results(root)) => {
                 // The root's total is of no use to others, so it is kept out of the memo if it can be.
-                let total = match reduction.total_at_once(self, (root, term), role).await? {
+                let total = match reduction.total_at_once(self, (root, term), role).await {
                     Some(total) => total,
                     None => self.ask(terms::total(&self.column, root), asker).await?,
                 };
