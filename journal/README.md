@@ -99,7 +99,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Parity](parity.md), [its rows](parity-rows.md), [its faults](parity-faults.md), [its speed](parity-speed.md) | Keepers fold the tiles that they compute |
 | [A striped source](pool.md) | One node reads or rebuilds each stretch for all its voters |
 | [Who gets parity](parity-choice.md) | A brief test of the disks and links, as a large job starts |
-| [Late votes](late-votes.md) | A late replica defers its pass, and a spare is asked too |
+| [Late votes](late-votes.md) | Two ways to move them one at a time, of which neither is in use |
 | [The walls before 788 TB](walls.md) | Bricks, shards, reports and finished stages |
 | [Sick machines](slow-nodes.md) | A node's disk and cores are compared with its peers' |
 | [One scheduler](scheduler.md) | Built, and taken out until it passes two tests: work goes to the node that would finish it soonest |

@@ -2,6 +2,10 @@
 
 **Problem.** A mean over time on 300 machines of unlike speeds took 32 s, where the median machine needed 10. It counted 941 hedges.
 
+**None of this is in the product.** Withdrawing is at 6ffe084f, deferring is at f4737bc6, and the commit after that removed both, with the changes to pings and overload.
+The figures below are from before [the one supply](supply.md). With it, the simulated mean took 1.63 s on equal nodes and 4.85 s with four at a third, although 6% of the votes moved. That failed the design's own test.
+The cause was not traced, and the supply alone was not timed. A guess is that all three voters wait for the stretches that the slow replica is dealt, so that no vote looks late. Every other script passed, but for one that failed before.
+
 ## The cause
 
 Each brick's total needs three votes, and its three replicas give them. So a slow replica holds up all its bricks, and the only remedy is a spare that borrows the source.

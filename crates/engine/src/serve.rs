@@ -45,7 +45,7 @@ impl Engine {
             self.local.me().addr
         );
         match message {
-            Message::Ping(call) => reply(call, |_| async { Ok(self.local.peers.pulse()) }).await,
+            Message::Ping(call) => reply(call, |_| async { Ok(()) }).await,
             Message::Assignment(call) => {
                 self.local.platform.host.take_up(call.run.stage.job)?;
                 reply(call, |call| self.worker.take_assignment(call)).await
@@ -62,7 +62,6 @@ impl Engine {
             Message::Inspect(call) => reply(call, |call| self.coordinator.inspect_here(call)).await,
             Message::GetPartial(call) => reply(call, |call| self.worker.serve_partial(call)).await,
             Message::HasTotal(call) => reply(call, |call| self.worker.has_total(call)).await,
-            Message::Defer(call) => reply(call, |call| self.worker.defer(call)).await,
             Message::GetFinishedStages(call) => {
                 reply(call, |call| self.worker.finished_stages(call)).await
             }

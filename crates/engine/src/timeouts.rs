@@ -16,7 +16,7 @@ const fn seconds(count: u64) -> Duration {
 
 // A peer is *silent* from the first ping that it leaves unanswered.
 
-/// While a call waits, its peer is pinged this often.
+/// While a call waits, a peer that has not been heard from for this long is pinged.
 pub const PING_AFTER: Duration = millis(200);
 /// A ping that is still unanswered after this long is followed by another.
 pub const PING_AGAIN_AFTER: Duration = seconds(1);
@@ -46,12 +46,8 @@ pub fn earned_silence(elapsed: Duration) -> Duration {
     (elapsed / 10).min(CALL_SILENCE - PING_AGAIN_AFTER)
 }
 
-// A peer that answers pings may still be late. After one of the waits below, another is asked as well.
-
-/// How long a peer's disk may be stuck, past what other nodes' disks take, before a job goes round it.
-pub const fn stuck_disk(is_small_job: bool) -> Duration {
-    if is_small_job { HICCUP } else { LONG_HEDGE_SILENCE }
-}
+// A peer that answers pings may still be *slow*. A stage's coordinator finds that out by comparing
+// its nodes. The waits below are for what it cannot see. After one, another peer is asked as well.
 
 /// No node is slow for a wait that is only this much longer than its peers have.
 pub const HICCUP: Duration = millis(150);

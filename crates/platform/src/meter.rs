@@ -5,9 +5,6 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// The time in which [`DiskLoad::worst_call`] falls to half.
-const WORST_CALL_HALF_LIFE: Duration = Duration::from_secs(40);
-
 /// Times the calls to one node's disks. Clones share their figures.
 #[derive(Clone)]
 pub struct DiskMeter {
@@ -27,8 +24,6 @@ pub struct DiskLoad {
     pub busy: Duration,
     /// The age of the oldest call that is still open.
     pub longest_call: Duration,
-    /// The longest call that has ended lately. It fades over about a minute.
-    pub worst_call: Duration,
 }
 
 #[derive(Default)]
@@ -42,8 +37,6 @@ struct Dial {
     transfers: Vec<u32>,
     /// When each open call began, by its number.
     open: BTreeMap<u64, Instant>,
-    /// See [`DiskLoad::worst_call`], with when it ended.
-    worst: Option<(Duration, Instant)>,
 }
 
 /// A call to the disk, which is open until this is dropped.
@@ -90,21 +83,15 @@ impl DiskMeter {
         let mut dial = self.dial.lock();
         let now = dial.advance();
         let longest_call = dial.open.values().next().map_or(Duration::ZERO, |&began| now - began);
-        DiskLoad {
-            bytes: dial.bytes,
-            busy: dial.busy,
-            longest_call,
-            worst_call: dial.worst_call(now),
-        }
+        DiskLoad { bytes: dial.bytes, busy: dial.busy, longest_call }
     }
 }
 
 impl Drop for DiskCall {
     fn drop(&mut self) {
         let mut dial = self.meter.dial.lock();
-        let now = dial.advance();
-        let took = dial.open.remove(&self.number).map_or(Duration::ZERO, |began| now - began);
-        dial.worst = Some((took.max(dial.worst_call(now)), now));
+        dial.advance();
+        dial.open.remove(&self.number);
         if let Some(bytes) = self.bytes {
             dial.bytes += bytes * dial.transfers.len() as u64 / dial.busy_disks();
             dial.transfers[self.meter.disk] -= 1;
@@ -115,11 +102,6 @@ impl Drop for DiskCall {
 impl Dial {
     fn busy_disks(&self) -> u64 {
         self.transfers.iter().filter(|&&open| open > 0).count() as u64
-    }
-
-    fn worst_call(&self, now: Instant) -> Duration {
-        let Some((took, ended)) = self.worst else { return Duration::ZERO };
-        took.mul_f64(0.5f64.powf((now - ended).div_duration_f64(WORST_CALL_HALF_LIFE)))
     }
 
     /// Counts the time up to now, which it gives.
@@ -145,16 +127,13 @@ mod tests {
         advance(second).await;
         let next = meter.call(7);
         advance(second).await;
-        let shown = || (meter.load().bytes, meter.load().busy, meter.load().longest_call);
-        assert_eq!(shown(), (0, 2 * second, 2 * second));
+        assert_eq!(meter.load(), DiskLoad { bytes: 0, busy: 2 * second, longest_call: 2 * second });
         drop(first);
-        assert_eq!((shown(), meter.load().worst_call), ((5, 2 * second, second), 2 * second));
+        assert_eq!(meter.load(), DiskLoad { bytes: 5, busy: 2 * second, longest_call: second });
         drop(next);
         let _sync = meter.other_call();
         advance(second).await;
-        assert_eq!(shown(), (12, 2 * second, second));
-        advance(WORST_CALL_HALF_LIFE - second).await;
-        assert_eq!(meter.load().worst_call, second);
+        assert_eq!(meter.load(), DiskLoad { bytes: 12, busy: 2 * second, longest_call: second });
     }
 
     #[test]

@@ -5,11 +5,10 @@ use std::{pin::pin, time::Duration};
 use futures::{FutureExt, future::BoxFuture};
 use halocline_core::{Counter, Digest, Peer, Result, error};
 
-use super::{Claim, CrossCheck, Panel, Passes, Reach, probe};
+use super::{Claim, CrossCheck, Panel, Reach, probe};
 use crate::{
-    local::Avoid,
     timeouts,
-    wire::{Defer, ForwardQuestion, GetOpinion, Opinion, Subject, Term, Vote},
+    wire::{ForwardQuestion, GetOpinion, Opinion, Vote},
 };
 
 /// Two spare witnesses settle any dispute, and two more may have failed.
@@ -35,13 +34,8 @@ impl Panel for Checkers<'_> {
         let mut spares = Vec::from_iter(members.iter().filter(|it| is_spare(&it.peer)));
         let first = draw as usize % spares.len().max(1);
         spares.rotate_left(first);
-        spares.sort_by_cached_key(|it| {
-            (
-                !it.alive,
-                peers.avoids(it.peer.id, Avoid::slow(&self.crosscheck.account)),
-                it.sanction.is_some(),
-            )
-        });
+        spares
+            .sort_by_cached_key(|it| (!it.alive, peers.is_slow(it.peer.id), it.sanction.is_some()));
         spares.into_iter().take(SPARES).map(|member| member.peer.clone()).collect()
     }
 
@@ -51,37 +45,6 @@ impl Panel for Checkers<'_> {
 
     fn grace(&self) -> BoxFuture<'_, ()> {
         self.crosscheck.author.standstill()
-    }
-
-    fn margin(&self, took: Duration) -> Option<Duration> {
-        let least = match self.claim.subject {
-            Subject::Partial { term: Term::Brick(_), .. } | Subject::Boundary { .. } => {
-                timeouts::HICCUP
-            }
-            // A witness of a sum waits for other nodes too.
-            Subject::Partial { .. } => timeouts::SLOW_SUMMARY,
-            // A replica answers from its hashes, where a spare must borrow the whole brick.
-            Subject::Rim { .. } => self.max_silence(),
-            Subject::Imported(_) => return None,
-        };
-        Some(least + self.crosscheck.author.passes().margin(took))
-    }
-
-    /// The replicas after the first never give way, so whoever asks them in turn gets the value.
-    fn may_give_way(&self) -> bool {
-        let CrossCheck { catalog, author, .. } = self.crosscheck;
-        self.claim.witnesses.first() == Some(catalog.me())
-            && author.passes().is_open(&self.claim.subject)
-    }
-
-    fn passes(&self) -> Option<&Passes> {
-        Some(self.crosscheck.author.passes())
-    }
-
-    fn defer<'a>(&'a self, node: &'a Peer) -> BoxFuture<'a, bool> {
-        let CrossCheck { run, peers, account, .. } = self.crosscheck;
-        let call = Defer { run: *run, subject: self.claim.subject.clone() };
-        Box::pin(async move { peers.send(node, call, Some(account)).await.unwrap_or(true) })
     }
 
     fn ask(&self, node: Peer, is_spare: bool) -> BoxFuture<'_, Result<Option<Vote>>> {

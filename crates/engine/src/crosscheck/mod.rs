@@ -4,14 +4,12 @@
 //! catch a wrong total, carry, halo or imported cell, because one node computes it and all the
 //! replicas use it. So before a node gives out such a value, it asks two *witnesses* to compute the
 //! same [`Subject`]. If the hashes differ it asks further nodes, until three agree ([`vote`]).
-//! Another node also votes in place of one that is late ([`passes`]).
 //!
 //! Every such value is checked, except the totals that the stage's balance confirms. Its hash is
 //! taken as it is made and stays with it, so a value that changes after the vote is noticed too.
 
 mod canvass;
 mod checkers;
-mod passes;
 mod probe;
 pub mod vote;
 
@@ -29,7 +27,6 @@ use futures::{TryFutureExt, future::BoxFuture};
 use halocline_catalog::{Catalog, Dispute, Sanction};
 use halocline_core::{Digest, ErrorKind, Peer, Result, ensure, error};
 use halocline_platform::Account;
-pub use passes::Passes;
 pub use probe::{Reach, forward_ping, forward_question, probe};
 use tokio::{task::JoinHandle, time::sleep};
 
@@ -46,8 +43,6 @@ pub trait Author: Send + Sync {
 
     /// Ends once the run has stood still for a while, on all nodes.
     fn standstill(&self) -> BoxFuture<'_, ()>;
-
-    fn passes(&self) -> &Passes;
 }
 
 /// Why a node computes something.

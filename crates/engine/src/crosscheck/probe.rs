@@ -56,7 +56,7 @@ pub async fn probe<T>(
 
 /// Acts as a go-between. None means that the node does not answer a ping from here.
 pub async fn forward_ping(peers: &Peers, node: Peer) -> Option<()> {
-    peers.call(&node, &Ping {}, None).await.ok().map(drop)
+    peers.call(&node, &Ping {}, None).await.ok()
 }
 
 /// The same for a question to a witness.

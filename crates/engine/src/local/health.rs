@@ -4,11 +4,8 @@
 //! waits, its peer is pinged. The peer is *silent* from the first ping that goes unanswered until
 //! anything is heard from it.
 //!
-//! A ping's answer also shows the peer's disk. The peer is *stuck* while a call to that has been open
-//! for far longer than other nodes' calls take.
-//!
-//! Hedges and substitutes get round a few slow nodes, but when all are slow they only add load. So
-//! every timeout is scaled by how long a good part of the peers have just taken over a ping.
+//! Hedges and substitutes get round one slow node, but when all are slow they only add load. So
+//! every timeout is scaled by how long several different peers have just taken over a ping.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -19,17 +16,12 @@ use std::{
 use halocline_core::NodeId;
 use tokio::time::Instant;
 
-use crate::{timeouts, wire::Pulse};
+use crate::timeouts;
 
-/// This many peers can be slow or silent through faults of their own, or one in so many of those
-/// that have been pinged within this time. More means overload.
+/// This many peers can be slow or silent through faults of their own. More means overload.
 const LONE_FAULTS: usize = 3;
-const ONE_FAULT_IN: usize = 4;
-const ACQUAINTANCE: Duration = Duration::from_secs(60);
-/// The peers whose last pulses are remembered.
-const PULSES_KEPT: usize = 8;
-/// A disk is stuck for as long as a call has been open past this many times the usual worst.
-const LONGER_CALL: u32 = 3;
+/// The peers whose last round trips are remembered.
+const ROUND_TRIPS_KEPT: usize = 16;
 /// The longest round trip that the plain timeouts allow for.
 const PROMPT: Duration = Duration::from_millis(100);
 const MOST_SCALE: u32 = 16;
@@ -43,10 +35,8 @@ const HEDGES_SAVED: u32 = 8;
 #[derive(Default)]
 pub struct PeerHealth {
     contacts: BTreeMap<NodeId, Contact>,
-    /// Each peer's last, if that was longer than [`PROMPT`].
-    slow_trips: BTreeMap<NodeId, RoundTrip>,
-    /// The longest recent call to the disk of each of the last peers to answer, the newest first.
-    worst_calls: VecDeque<(NodeId, Duration)>,
+    /// The newest first.
+    round_trips: VecDeque<RoundTrip>,
     /// When it will have earned back all the hedges that it has spent.
     hedges_repaid: Option<Instant>,
 }
@@ -59,11 +49,7 @@ struct Contact {
     pinged: Option<Instant>,
     /// Since when it has left pings open, with no long gap between them.
     tried_since: Option<Instant>,
-    /// When it last answered a ping, and how long its disk had then been stuck.
-    pulse: Option<(Instant, Duration)>,
-    /// When it last lost a race in which it had a long start.
-    outrun: Option<Instant>,
-    /// When a coordinator last said that it is behind.
+    /// When it was last found to be slow.
     found_slow: Option<Instant>,
 }
 
@@ -74,6 +60,7 @@ impl Contact {
 }
 
 struct RoundTrip {
+    peer: NodeId,
     took: Duration,
     expires: Instant,
 }
@@ -95,24 +82,13 @@ impl PeerHealth {
     /// What a timeout should be at present.
     pub fn scale(&self, plain: Duration) -> Duration {
         let now = Instant::now();
-        let slow = self.slow_trips.values().filter(|trip| trip.expires > now);
+        let slow = self.round_trips.iter().filter(|trip| trip.took > PROMPT && trip.expires > now);
         let mut slow: Vec<_> = slow.map(|trip| trip.took).collect();
-        if slow.len() <= LONE_FAULTS {
-            return plain;
-        }
         slow.sort_unstable();
-        match slow.iter().nth_back(self.lone_faults()) {
+        match slow.iter().nth_back(LONE_FAULTS) {
             Some(took) => plain.mul_f64(took.div_duration_f64(PROMPT)),
             None => plain,
         }
-    }
-
-    /// See [`LONE_FAULTS`].
-    fn lone_faults(&self) -> usize {
-        let now = Instant::now();
-        let pings =
-            self.contacts.values().filter_map(|it| it.pulse.map(|(at, _)| at).max(it.pinged));
-        LONE_FAULTS.max(pings.filter(|&at| now - at < ACQUAINTANCE).count() / ONE_FAULT_IN)
     }
 
     /// Whether a scaled timeout has passed since some event, or the event has never happened.
@@ -137,21 +113,8 @@ impl PeerHealth {
         is_news
     }
 
-    pub fn note_outrun(&mut self, peer: NodeId) {
-        self.contacts.entry(peer).or_default().outrun = Some(Instant::now());
-    }
-
-    /// Whether a coordinator says that the peer is behind, or it is stuck even for a large job.
     pub fn is_slow(&self, peer: NodeId) -> bool {
-        self.contact(peer).found_slow.is_some_and(is_fresh)
-            || self.is_stuck_for(peer, timeouts::stuck_disk(false))
-    }
-
-    /// Whether the peer's disk has been stuck this long, or the peer has just been outrun.
-    pub fn is_stuck_for(&self, peer: NodeId, long: Duration) -> bool {
-        let Contact { pulse, outrun, .. } = self.contact(peer);
-        pulse.is_some_and(|(at, stuck)| stuck >= long && is_fresh(at))
-            || outrun.is_some_and(is_fresh)
+        self.contact(peer).found_slow.is_some_and(|at| at.elapsed() < timeouts::AVOIDANCE)
     }
 
     /// Pays for one hedge of a peer that is neither silent nor known to be slow. False if it cannot yet.
@@ -187,13 +150,13 @@ impl PeerHealth {
     pub fn are_many_silent(&self) -> bool {
         let lately = JUST_SILENT.start..self.scale(JUST_SILENT.end);
         let silences = self.contacts.values().filter_map(|contact| contact.silent_since);
-        silences.filter(|since| lately.contains(&since.elapsed())).count() > self.lone_faults()
+        silences.filter(|since| lately.contains(&since.elapsed())).count() > LONE_FAULTS
     }
 
     /// Starts a ping if one is due. The peer counts as silent until it is next heard.
     pub fn begin_ping(&mut self, peer: NodeId) -> Option<OpenPing> {
-        let known @ Contact { pulse, pinged, silent_since, .. } = self.contact(peer);
-        if !self.is_overdue(pulse.map(|(at, _)| at), timeouts::PING_AFTER)
+        let known @ Contact { heard, pinged, silent_since, .. } = self.contact(peer);
+        if !self.is_overdue(heard, timeouts::PING_AFTER)
             || !self.is_overdue(pinged, timeouts::PING_AGAIN_AFTER)
         {
             return None;
@@ -209,40 +172,20 @@ impl PeerHealth {
         Some(OpenPing { peer, sent, is_repeat: silent_since.is_some() })
     }
 
-    /// Notes a ping's answer, if it had one. `own` is this node's pulse, unless it has pinged itself.
-    pub fn end_ping(&mut self, ping: OpenPing, answer: Option<Pulse>, own: Option<Pulse>) {
-        if let Some(pulse) = answer {
+    pub fn end_ping(&mut self, ping: OpenPing, was_answered: bool) {
+        if was_answered {
             self.note_round_trip(ping.peer, ping.sent.elapsed());
-            self.note_pulse(ping.peer, pulse, own);
         }
         self.contacts.entry(ping.peer).or_default().pinged.take_if(|last| *last == ping.sent);
     }
 
     fn note_round_trip(&mut self, peer: NodeId, took: Duration) {
-        let (now, took) = (Instant::now(), took.min(MOST_SCALE * PROMPT));
-        self.slow_trips.retain(|&other, trip| other != peer && trip.expires > now);
-        if took > PROMPT {
-            self.slow_trips.insert(peer, RoundTrip { took, expires: now + ROUND_TRIP_LIFE * took });
-        }
+        let took = took.min(MOST_SCALE * PROMPT);
+        self.round_trips.retain(|trip| trip.peer != peer);
+        self.round_trips.truncate(ROUND_TRIPS_KEPT - 1);
+        let expires = Instant::now() + ROUND_TRIP_LIFE * took;
+        self.round_trips.push_front(RoundTrip { peer, took, expires });
     }
-
-    fn note_pulse(&mut self, peer: NodeId, pulse: Pulse, own: Option<Pulse>) {
-        let longest = |pulse: Pulse| pulse.open_call.max(pulse.worst_call);
-        self.worst_calls.retain(|&(other, _)| other != peer);
-        self.worst_calls.truncate(PULSES_KEPT - 1);
-        let others = self.worst_calls.iter().map(|&(_, call)| call);
-        let mut calls = Vec::from_iter(others.chain(own.map(longest)));
-        calls.sort_unstable();
-        let usual = calls.get(calls.len() / 2).copied().unwrap_or(pulse.worst_call);
-        let stuck = pulse.open_call.saturating_sub(LONGER_CALL * usual);
-        self.contacts.entry(peer).or_default().pulse = Some((Instant::now(), stuck));
-        self.worst_calls.push_front((peer, longest(pulse)));
-    }
-}
-
-/// Whether a reason to avoid a peer still holds.
-fn is_fresh(found: Instant) -> bool {
-    found.elapsed() < timeouts::AVOIDANCE
 }
 
 #[cfg(test)]
@@ -253,10 +196,7 @@ mod tests {
 
     fn after(trips: impl IntoIterator<Item = (u64, Duration)>) -> PeerHealth {
         let mut health = PeerHealth::default();
-        for (peer, took) in trips {
-            health.note_round_trip(NodeId(peer), took);
-            health.note_pulse(NodeId(peer), Pulse::default(), None);
-        }
+        trips.into_iter().for_each(|(peer, took)| health.note_round_trip(NodeId(peer), took));
         health
     }
 
@@ -272,27 +212,6 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_few_slow_peers_stretch_nothing() {
         assert_eq!(after((0..100).map(|ping| (ping % 3, SECOND))).scale(SECOND), SECOND);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn ten_troubled_peers_among_a_hundred_switch_nothing_off() {
-        let prompt = (10..100).map(|peer| (peer, PROMPT));
-        let mut health = after(prompt.chain((0..10).map(|peer| (peer, SECOND))));
-        assert_eq!(health.scale(SECOND), SECOND);
-        (100..110).for_each(|peer| _ = health.begin_ping(NodeId(peer)));
-        tokio::time::sleep(JUST_SILENT.start).await;
-        assert!(!health.are_many_silent());
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_disk_is_stuck_only_if_its_call_is_far_longer_than_the_others_take() {
-        let is_stuck = |usual: Duration| {
-            let (mut health, open_call) = (PeerHealth::default(), 2 * SECOND);
-            let own = Pulse { worst_call: usual, ..Pulse::default() };
-            health.note_pulse(NodeId(1), Pulse { open_call, ..Pulse::default() }, Some(own));
-            health.is_stuck_for(NodeId(1), SECOND)
-        };
-        assert_eq!([SECOND / 10, SECOND].map(is_stuck), [true, false]);
     }
 
     #[tokio::test(start_paused = true)]

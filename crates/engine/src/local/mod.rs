@@ -26,7 +26,7 @@ use halocline_store::{Store, Totals};
 pub use line::Line;
 pub use locks::{KeyLock, KeyLocks};
 pub use memory::{DEPTHS, Memory, MemoryUse};
-pub use peers::{Avoid, Peers};
+pub use peers::Peers;
 pub use row_heads::{RowHead, RowHeads};
 pub use rows::{Row, WrittenRow};
 pub use settings::{Rims, Settings, Sharing, Striping};
@@ -73,11 +73,7 @@ impl LocalNode {
         totals: Totals,
     ) -> Self {
         Self(Arc::new(Services {
-            peers: Peers::new(
-                platform.network.clone(),
-                catalog.clone(),
-                platform.disk_meter.clone(),
-            ),
+            peers: Peers::new(platform.network.clone(), catalog.clone()),
             memory: Memory::new(settings.memory_bytes),
             stretches: Cache::new(settings.memory_bytes),
             row_heads: RowHeads::default(),

@@ -1,4 +1,4 @@
-//! Calling other nodes, and hedging round those that [`PeerHealth`] finds silent, stuck or slow.
+//! Calling other nodes, and hedging round those that [`PeerHealth`] finds silent or slow.
 
 use std::{sync::Arc, time::Duration};
 
@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use halocline_catalog::Catalog;
 use halocline_core::{Counter, Error, NodeId, Peer, Result, error};
-use halocline_platform::{Account, Channel, DiskLoad, DiskMeter, Inflow, Network, Throttle};
+use halocline_platform::{Account, Channel, Inflow, Network, Throttle};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
@@ -16,7 +16,7 @@ use tokio::{
 use crate::{
     local::health::PeerHealth,
     timeouts,
-    wire::{Call, Flow, Message, Ping, Pulse},
+    wire::{Call, Flow, Message, Ping},
 };
 
 /// How often a call is sent to a live peer that leaves it unanswered. One that
@@ -26,46 +26,21 @@ const SENDS: usize = 7;
 /// A striped shard has no other holder to ask, so one lost message would fail a whole task.
 const LOSSES: usize = 3;
 
-/// Which peers a caller goes round, besides the silent ones.
-#[derive(Clone, Copy)]
-pub enum Avoid {
-    /// Those whose disks have been stuck this long. It suits work that costs more on another node.
-    Stuck(Duration),
-    /// Those too that a coordinator says are behind.
-    Slow(Duration),
-}
-
-impl Avoid {
-    /// For votes and halos. A small job has few to move, and no time for each node to find out for itself.
-    pub fn sparingly(account: &Account) -> Self {
-        match account.priority().is_small() {
-            true => Self::slow(account),
-            false => Self::Stuck(timeouts::stuck_disk(false)),
-        }
-    }
-
-    pub fn slow(account: &Account) -> Self {
-        Self::Slow(timeouts::stuck_disk(account.priority().is_small()))
-    }
-}
-
 #[derive(Clone)]
 pub struct Peers {
     network: Arc<dyn Network>,
     catalog: Catalog,
     health: Arc<Mutex<PeerHealth>>,
-    disk_meter: DiskMeter,
-    /// Told when a peer becomes slow or stuck.
+    /// Told when a peer becomes slow.
     slow_news: Arc<Notify>,
     pub throttle: Arc<Throttle>,
 }
 
 impl Peers {
-    pub fn new(network: Arc<dyn Network>, catalog: Catalog, disk_meter: DiskMeter) -> Self {
+    pub fn new(network: Arc<dyn Network>, catalog: Catalog) -> Self {
         Self {
             network,
             catalog,
-            disk_meter,
             health: Arc::default(),
             slow_news: Arc::default(),
             throttle: Arc::default(),
@@ -212,7 +187,7 @@ impl Peers {
         max_wait: Duration,
         account: &Account,
     ) -> Result<C::Reply> {
-        self.any_with_grace(peers, call, Avoid::slow(account), max_wait, || async {}, account).await
+        self.any_with_grace(peers, call, max_wait, || async {}, account).await
     }
 
     /// As [`Self::any`], but a peer that is merely late has until `grace` ends, after its `max_wait`.
@@ -220,7 +195,6 @@ impl Peers {
         &self,
         mut peers: Vec<Peer>,
         call: &C,
-        avoid: Avoid,
         max_wait: Duration,
         grace: impl Fn() -> Grace,
         account: &Account,
@@ -228,7 +202,7 @@ impl Peers {
         // A node whose disk has stalled answers pings, even once the catalog has retired it.
         peers.sort_by_cached_key(|peer| {
             let is_doubted = self.catalog.doubts(peer.id) || !self.catalog.hears(peer.id);
-            (self.is_silent(peer, timeouts::HEDGE_SILENCE), is_doubted, self.avoids(peer.id, avoid))
+            (self.is_silent(peer, timeouts::HEDGE_SILENCE), is_doubted, self.is_slow(peer.id))
         });
         let awaits_work = Into::<Message>::into(call.clone()).awaits_work();
         let silence = match awaits_work {
@@ -247,7 +221,7 @@ impl Peers {
                     Some(peer) => tokio::select! {
                         biased;
                         () = self.lone_silence(C::CHANNEL, peer, silence) => None,
-                        () = self.until_avoided(peer.id, avoid) => None,
+                        () = self.slowness(peer.id) => None,
                         () = self.impatience(max_wait, &grace) => Some(peer.id),
                     },
                     None => std::future::pending().await,
@@ -259,8 +233,7 @@ impl Peers {
                     Some((winner, Ok(reply))) => {
                         // Other calls to a peer that lost with such a start need not wait as long.
                         if let Some(loser) = late.filter(|&late| late != winner) {
-                            self.health.lock().note_outrun(loser);
-                            self.slow_news.notify_waiters();
+                            self.note_slow(loser);
                         }
                         return Ok(reply);
                     }
@@ -285,13 +258,7 @@ impl Peers {
         members.iter().filter_map(|member| flow(&member.peer)).collect()
     }
 
-    /// What this node answers to a ping.
-    pub fn pulse(&self) -> Pulse {
-        let DiskLoad { longest_call, worst_call, .. } = self.disk_meter.load();
-        Pulse { open_call: longest_call, worst_call }
-    }
-
-    /// Notes a coordinator's word that a peer is behind.
+    /// Has this node avoid a peer for a while, in all its calls.
     pub fn note_slow(&self, peer: NodeId) {
         if self.health.lock().note_slow(peer) {
             self.slow_news.notify_waiters();
@@ -302,23 +269,11 @@ impl Peers {
         self.health.lock().is_slow(peer)
     }
 
-    pub fn avoids(&self, peer: NodeId, avoid: Avoid) -> bool {
-        let health = self.health.lock();
-        match avoid {
-            Avoid::Stuck(long) => health.is_stuck_for(peer, long),
-            Avoid::Slow(long) => health.is_stuck_for(peer, long) || health.is_slow(peer),
-        }
-    }
-
     /// Ends once the peer is known to be slow.
     pub async fn slowness(&self, peer: NodeId) {
-        self.until_avoided(peer, Avoid::Slow(timeouts::stuck_disk(false))).await;
-    }
-
-    pub async fn until_avoided(&self, peer: NodeId, avoid: Avoid) {
         loop {
             let news = self.slow_news.notified();
-            if self.avoids(peer, avoid) {
+            if self.is_slow(peer) {
                 return;
             }
             news.await;
@@ -393,11 +348,7 @@ impl Peers {
         tokio::spawn(async move {
             let answer =
                 timeout(timeouts::PING, peers.send_on(channel, &peer, Ping {}, None)).await;
-            let own = (peer != *peers.catalog.me()).then(|| peers.pulse());
-            peers.health.lock().end_ping(ping, answer.ok().and_then(Result::ok), own);
-            if peers.avoids(peer.id, Avoid::Stuck(timeouts::stuck_disk(true))) {
-                peers.slow_news.notify_waiters();
-            }
+            peers.health.lock().end_ping(ping, matches!(answer, Ok(Ok(()))));
         });
     }
 }

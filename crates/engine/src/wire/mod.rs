@@ -90,7 +90,7 @@ impl Message {
 }
 
 calls! {
-    Control Ping {} -> Pulse;
+    Control Ping {} -> ();
 
     /// Gives a replica its tasks in a run, and waits up to `hold` for news of them.
     /// The reply is None if the replica needs the `setup`.
@@ -225,9 +225,6 @@ calls! {
 
     /// Asks whether a node has a brick's total in its memory, or is making it.
     Control HasTotal { run: RunId, tree: Tree, brick: BrickId } -> bool;
-
-    /// Has a late witness put its pass off until it has no other. The reply is false if that has begun.
-    Control Defer { run: RunId, subject: Subject } -> bool;
 
     /// Asks for the [`Spec::finished`] of the latest stage of a run's job that a worker knows of.
     Control GetFinishedStages { first: RunId } -> Vec<Located>;

@@ -51,11 +51,3 @@ impl Rates {
         self.link < self.disk / 3 * 2
     }
 }
-
-/// What the answer to a ping shows of a node's disks.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Pulse {
-    /// The age of the oldest call that is open, and the longest that has ended lately.
-    pub open_call: Duration,
-    pub worst_call: Duration,
-}

@@ -51,7 +51,7 @@ use crate::{
     reader::Reader,
     replicator::Replicator,
     wire::{
-        Assignment, Defer, EncodedCells, GetContents, GetFinishedStages, GetHalo, GetImported,
+        Assignment, EncodedCells, GetContents, GetFinishedStages, GetHalo, GetImported,
         GetManifest, GetOpinion, GetPartial, GetStretch, HaloReply, HasTotal, Opinion,
         PackedPartial, Presence, Release, Report, Vote,
     },
@@ -133,10 +133,6 @@ impl Worker {
     pub(crate) async fn has_total(&self, call: HasTotal) -> Result<bool> {
         let run = self.runs.wait_for(call.run).await?;
         Ok(run.maker().exchange()?.has_total(call.tree, call.brick))
-    }
-
-    pub(crate) async fn defer(&self, call: Defer) -> Result<bool> {
-        Ok(self.runs.get(call.run).is_none_or(|run| run.passes().defer(&call.subject)))
     }
 
     pub(crate) async fn serve_halo(&self, call: GetHalo) -> Result<(HaloReply, Counters)> {

@@ -31,7 +31,6 @@ use super::{
 };
 use crate::{
     Phase,
-    crosscheck::Passes,
     source::{Lockstep, Supply},
     timeouts,
     wire::{
@@ -79,10 +78,6 @@ impl Run {
 
     pub fn bytes_left(&self) -> u64 {
         self.context.bytes_left()
-    }
-
-    pub fn passes(&self) -> &Passes {
-        &self.context.passes
     }
 
     pub fn maker(&self) -> &Maker {

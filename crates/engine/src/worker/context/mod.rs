@@ -24,7 +24,7 @@ pub use self::{
 };
 use super::plan::StagePlan;
 use crate::{
-    crosscheck::{Author, Passes},
+    crosscheck::Author,
     local::LocalNode,
     replicator::Restorer,
     source::{Supply, Voters},
@@ -42,7 +42,6 @@ pub struct Context {
     pub restorer: Restorer,
     pub resources: Resources,
     pub progress: RunProgress,
-    pub passes: Passes,
     /// Cancelled when the run is stopped.
     pub stop: CancellationToken,
     /// Its [`Spec`], as it was sent.
@@ -86,7 +85,6 @@ impl Context {
                 .unwrap_or(local.settings.trust_checks_within),
             resources,
             progress: RunProgress::new(stopwatch, local.platform.disk_meter.clone()),
-            passes: Passes::default(),
             stop: CancellationToken::new(),
             plan: Arc::new(plan),
             local,
@@ -161,9 +159,5 @@ impl Author for Context {
 
     fn standstill(&self) -> BoxFuture<'_, ()> {
         Box::pin(self.progress.standstill())
-    }
-
-    fn passes(&self) -> &Passes {
-        &self.passes
     }
 }

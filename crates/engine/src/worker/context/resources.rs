@@ -24,7 +24,6 @@ pub struct Resources {
     output_turns: Semaphore,
     lineup: Lineup,
     summary_turns: Semaphore,
-    borrowing_turns: Semaphore,
     /// An author and its witnesses keep the same order, and so can share their reading.
     summary_lineup: Lineup,
     /// A run may take half of what its user may hold of carries and halos, and all for its summaries.
@@ -54,7 +53,6 @@ impl Resources {
             output_turns: Semaphore::new(cores + 2 + lanes + for_disks),
             lineup: Lineup::default(),
             summary_turns: Semaphore::new(cores + 1 + for_disks),
-            borrowing_turns: Semaphore::new(cores + 1),
             summary_lineup: Lineup::default(),
             inputs: Budget::new(local.memory.inputs.bytes() / 2),
             summary_inputs: [summary_bytes; DEPTHS].map(Budget::new),
@@ -99,11 +97,6 @@ impl Resources {
     pub async fn summary_turn(&self, brick: BrickId) -> SemaphorePermit<'_> {
         let turn = self.summary_lineup.by_number(brick, || self.summary_turns.acquire());
         turn.await.expect("turns are never closed")
-    }
-
-    /// The same for a brick that this node borrows. That pass waits for a link, and must not leave the disk idle.
-    pub async fn borrowing_turn(&self) -> SemaphorePermit<'_> {
-        self.borrowing_turns.acquire().await.expect("turns are never closed")
     }
 
     /// Waits for room for what one of the output's bricks gets from other nodes.

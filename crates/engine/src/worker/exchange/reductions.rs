@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     crosscheck::Role,
-    wire::{Partial, Portion, Subject, Term, Tree},
+    wire::{Partial, Portion, Term, Tree},
     worker::inputs::{BrickInputs, Opened},
 };
 
@@ -136,12 +136,10 @@ impl<'a> ReduceOperator<'a> {
 
         let key = Digest::by_names(&(key, portion, seed.as_ref().map(|it| it.hash)));
         let is_stored = role == Role::Author && self.is_small_for(cells.len(self.reduce.axis));
-        let (exchange, subject) = (exchange.clone(), tree.subject(Term::Brick(brick)));
+        let exchange = exchange.clone();
         let pass = Box::pin(async move {
             let _room = room;
-            ReduceOperator::new(&exchange, operator)
-                .add_up(portion, vec![inputs], seed, &subject)
-                .await
+            ReduceOperator::new(&exchange, operator).add_up(portion, vec![inputs], seed).await
         });
         let making = async {
             context.resources.exchange_account().add(Counter::TotalsComputed, is_stored.into());
@@ -159,7 +157,7 @@ impl<'a> ReduceOperator<'a> {
     pub async fn total_at_once(
         &self,
         tree: &ColumnTree<'_>,
-        (subtree, term): (Subtree, Term),
+        subtree: Subtree,
         role: Role,
     ) -> Option<Partial> {
         let (exchange, operator) = (self.exchange, self.operator);
@@ -186,7 +184,7 @@ impl<'a> ReduceOperator<'a> {
         let inputs =
             bricks.iter().map(|&brick| exchange.summary_inputs(operator, brick, HaloFetch::Now));
         let inputs = try_join_all(inputs).await.ok()?;
-        self.add_up(tree.portion(), inputs, None, &tree.subject(term)).await.ok()
+        self.add_up(tree.portion(), inputs, None).await.ok()
     }
 
     /// Runs the passes that find a portion's total, over bricks that follow each other.
@@ -195,7 +193,6 @@ impl<'a> ReduceOperator<'a> {
         portion: Portion,
         bricks: Vec<BrickInputs>,
         seed: Option<Partial>,
-        subject: &Subject,
     ) -> Result<Partial> {
         let Exchange { context, plan, .. } = &**self.exchange;
         let (operator, axis, first) = (self.operator, self.reduce.axis, bricks[0].brick());
@@ -217,7 +214,7 @@ impl<'a> ReduceOperator<'a> {
         // One turn serves all the passes, so that the sums stay in the cache.
         let bytes = adding.passes().map(pass_bytes).max().unwrap_or(0) + adding.tally_bytes();
         let (ready, advance) = (Adding::poll_ready, Adding::advance);
-        let added = summarise(context, (first, subject), bytes, || adding, ready, advance).await?;
+        let added = summarise(context, first, bytes, || adding, ready, advance).await?;
         let lanes = added.into_totals().into_iter().map(|lane| context.computed("total", lane));
         Ok(Partial::of(lanes.collect()))
     }

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     crosscheck::Role,
-    wire::{Partial, Portion, Subject, Term, Tree},
+    wire::{Partial, Portion, Term, Tree},
     worker::inputs::{BrickInputs, Carry, Supplied},
 };
 
@@ -102,10 +102,10 @@ impl<'a> ScanOperator<'a> {
         let needs_witness = self.needs_witness(brick);
         let (key, other_key) =
             if needs_witness { (checked_key, plain_key) } else { (plain_key, checked_key) };
-        let (exchange, subject) = (exchange.clone(), tree.subject(Term::Brick(brick)));
+        let exchange = exchange.clone();
         let pass = Box::pin(async move {
             let _room = room;
-            ScanOperator::new(&exchange, operator).add_up(inputs, &subject).await
+            ScanOperator::new(&exchange, operator).add_up(inputs).await
         });
         let making = async {
             if role == Role::Author {
@@ -140,13 +140,13 @@ impl<'a> ScanOperator<'a> {
     }
 
     /// Runs the pass that finds a brick's total.
-    async fn add_up(&self, inputs: BrickInputs, subject: &Subject) -> Result<Partial> {
+    async fn add_up(&self, inputs: BrickInputs) -> Result<Partial> {
         let (context, brick) = (&self.exchange.context, inputs.brick());
         let (opened, _turn) = self.exchange.open_in_turn(inputs).await?;
         let pass = self.exchange.launch(opened, Purpose::Summary(Goal::Total)).await?.pass;
         let running = summarise(
             context,
-            (brick, subject),
+            brick,
             pass_bytes(&pass),
             || pass,
             |pass, context| pass.poll_ready(context),

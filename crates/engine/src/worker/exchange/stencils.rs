@@ -27,7 +27,6 @@ use super::{
 };
 use crate::{
     crosscheck::{Claim, Role},
-    local::Avoid,
     timeouts,
     wire::{EncodedCells, GetHalo, HaloReply, HaloTimes, StoredTile, Subject},
     worker::inputs::{Halo, HaloCells, Opened},
@@ -291,7 +290,6 @@ impl<'a> StencilOperator<'a> {
         let boxes: Vec<_> =
             bands.iter().filter_map(|it| times.clip(it, plan.time_axis())).collect();
         let input = plan.operator(operator).inputs[0];
-        let subject = Subject::Boundary { operator, brick, bands, times };
 
         // For a few times, a pass that resumes from a checkpoint reads less than the rims have.
         let on_rims =
@@ -323,7 +321,7 @@ impl<'a> StencilOperator<'a> {
         };
         let running = summarise(
             context,
-            (brick, &subject),
+            brick,
             bytes,
             start,
             |(passes, ..), context| passes[0].poll_ready(context),
@@ -362,14 +360,7 @@ pub async fn ask_for_halo(
     let call = GetHalo { run: context.id, operator, brick, region, times, taker: local.me().id };
     let max_wait = plan.max_wait(operator, timeouts::SLOW_SUMMARY);
     let (nodes, grace) = (context.routes.replicas(brick), || context.progress.standstill());
-    let asking = local.peers.any_with_grace(
-        nodes,
-        &call,
-        Avoid::sparingly(account),
-        max_wait,
-        grace,
-        account,
-    );
+    let asking = local.peers.any_with_grace(nodes, &call, max_wait, grace, account);
     let (reply, counts) = asking.await.inspect_err(|it| context.progress.note_failed_call(it))?;
     account.merge(&counts);
     account.add(Counter::MostRounds, 1);

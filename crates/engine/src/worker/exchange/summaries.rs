@@ -8,15 +8,11 @@ use tokio::time::{Instant, sleep};
 use crate::{
     Phase,
     local::{PRODUCER_BYTES, PollReady},
-    wire::Subject,
     worker::context::Context,
 };
 
 /// A sound node's queue may be this many times as long as another's.
 const LONGER_QUEUE: u32 = 3;
-
-/// Its turn comes after that of any brick.
-const LAST: BrickId = BrickId(u64::MAX);
 
 /// The memory to reserve for a pass, including the stored bytes that are read ahead of it.
 pub fn pass_bytes(pass: &Pass) -> u64 {
@@ -26,29 +22,20 @@ pub fn pass_bytes(pass: &Pass) -> u64 {
 
 /// Waits for a turn at summarising, and then takes some work to its end, a few tiles at a time.
 ///
-/// It goes to the end of the queue if this node is late with its vote on the `subject`.
 /// `start` is called once the turn has come, so that work in the queue holds little memory.
 /// `advance` does about one tile's work in at most `bytes`, and says whether any is left.
 pub async fn summarise<S: Send + 'static>(
     context: &Context,
-    (brick, subject): (BrickId, &Subject),
+    brick: BrickId,
     bytes: u64,
     start: impl FnOnce() -> S,
     poll_ready: PollReady<S>,
     advance: fn(&mut S) -> Result<bool>,
 ) -> Result<S> {
-    let (open, resources) = (context.passes.open(subject), &context.resources);
-    let is_own = context.routes.is_stored_here(context.plan.layout().shard_of(brick));
-    let _turn = match is_own {
-        true => open.begin(resources.summary_turn(brick), resources.summary_turn(LAST)).await,
-        false => open.begin(resources.borrowing_turn(), resources.borrowing_turn()).await,
-    };
+    let _turn = context.resources.summary_turn(brick).await;
     let _phase = context.progress.enter(brick, Phase::Summarising);
     let (started, account) = (Instant::now(), context.resources.exchange_account());
     let state = context.local.in_steps(account, bytes, start(), poll_ready, advance).await?;
-    if is_own {
-        context.passes.note_pass(started.elapsed());
-    }
     account.add(Counter::SummariseMicros, started.elapsed().as_micros() as u64);
     context.progress.note_finished(
         context.plan.layout().shard_of(brick),
@@ -65,7 +52,7 @@ pub async fn summarise<S: Send + 'static>(
 /// out of work it ends at once.
 pub async fn grace(context: &Context) {
     let (resources, started) = (&context.resources, Instant::now());
-    join(async { drop(resources.summary_turn(LAST).await) }, async {
+    join(async { drop(resources.summary_turn(BrickId(u64::MAX)).await) }, async {
         drop(resources.output_turn().await)
     })
     .await;

@@ -21,7 +21,6 @@ use super::{
 };
 use crate::{
     crosscheck::{Claim, Role},
-    local::Avoid,
     timeouts,
     wire::{GetPartial, HasTotal, Partial, Portion, Subject, Term, Tree},
 };
@@ -64,10 +63,6 @@ impl<'a> ColumnTree<'a> {
 
     pub fn portion(&self) -> Portion {
         self.tree.portion
-    }
-
-    pub fn subject(&self, term: Term) -> Subject {
-        Subject::Partial { tree: self.tree, term }
     }
 
     pub fn column(&self) -> &Column<'a> {
@@ -142,13 +137,9 @@ impl<'a> ColumnTree<'a> {
         let call = GetPartial { run: context.id, tree: self.tree, term, is_outline };
         let dtype = partials::dtype(plan, self.tree.operator, term);
         let (peers, grace) = (&context.local.peers, || context.progress.standstill());
-        // A node that is behind with a scan comes late to its totals. A reduction's votes move one by one.
-        let avoid =
-            if self.reduction().is_some() { Avoid::sparingly } else { Avoid::slow }(account);
         let mut retries = 1..nodes.len();
         loop {
-            let asking =
-                peers.any_with_grace(nodes.clone(), &call, avoid, max_wait, grace, account);
+            let asking = peers.any_with_grace(nodes.clone(), &call, max_wait, grace, account);
             let (packed, counts) =
                 asking.await.inspect_err(|it| context.progress.note_failed_call(it))?;
             account.merge(&counts);
@@ -205,7 +196,8 @@ impl<'a> ColumnTree<'a> {
         };
         let is_scan = self.reduction().is_none();
         let rests_on_balance = is_scan && adds_totals && !plan.feeds_exchange(operator);
-        let claim = Claim { subject: self.subject(term), rests_on_balance, witnesses, max_wait };
+        let subject = Subject::Partial { tree: self.tree, term };
+        let claim = Claim { subject, rests_on_balance, witnesses, max_wait };
         crosscheck.check(role, claim, making, |partial| partial.hash).await
     }
 
@@ -354,13 +346,13 @@ impl<'a> ColumnTree<'a> {
             Asker::Block { top: terms::block(term).expect("only a leaf is in no block"), role };
         match (self.reduction(), term) {
             (Some(reduction), Term::Total(subtree)) => {
-                if let Some(total) = reduction.total_at_once(self, (subtree, term), role).await {
+                if let Some(total) = reduction.total_at_once(self, subtree, role).await {
                     return Ok(total);
                 }
             }
             (Some(reduction), Term::Results(root)) => {
                 // The root's total is of no use to others, so it is kept out of the memo if it can be.
-                let total = match reduction.total_at_once(self, (root, term), role).await {
+                let total = match reduction.total_at_once(self, root, role).await {
                     Some(total) => total,
                     None => self.ask(terms::total(&self.column, root), asker).await?,
                 };

@@ -120,14 +120,14 @@ impl ArrayRims {
         let rims = self.clone();
         let finding = async move {
             match survey {
-                Some(survey) => rims.find(id, want, survey).await,
-                None => rims.find(id, want, rims.survey(id).await?).await,
+                Some(survey) => rims.find(id.brick, want, survey).await,
+                None => rims.find(id.brick, want, rims.survey(id).await?).await,
             }
         };
         self.exchange.answers.found_rim(id, want, finding.boxed()).await
     }
 
-    async fn find(&self, id: RimId, want: Want, survey: Survey) -> Result<FoundRim> {
+    async fn find(&self, number: BrickId, want: Want, survey: Survey) -> Result<FoundRim> {
         let Survey { brick, fingerprints, names, stored } = survey;
         let tiling = brick.contents().tiling.clone();
         let lacking = stored.beside(&names, |name| match want {
@@ -137,9 +137,9 @@ impl ArrayRims {
         });
         let fresh = match lacking.is_empty() {
             true => Slices::new(),
-            false => self.cut((id, brick), lacking, want).await?,
+            false => self.cut((number, brick), lacking, want).await?,
         };
-        self.store(id.brick, &stored, &fresh).await;
+        self.store(number, &stored, &fresh).await;
 
         let hash = |name| fresh.get(name).map(|slice| slice.hash).or_else(|| stored.hash(name));
         let vote = Digest::of_value(&Vec::from_iter(names.iter().map(hash)));
@@ -151,7 +151,7 @@ impl ArrayRims {
     /// Reads the tiles that some slices are in, and cuts all their slices.
     async fn cut(
         &self,
-        (id, mut brick): (RimId, OpenBrick),
+        (number, mut brick): (BrickId, OpenBrick),
         names: Vec<SliceName>,
         want: Want,
     ) -> Result<Slices> {
@@ -168,10 +168,9 @@ impl ArrayRims {
         let (keeps_cells, contents) = (want != Want::Hashes, brick.contents());
         let form = (contents.dtype, contents.tiling.clone());
         let cutter = RimCutter::new(&context.local.store, self.rim.clone(), form, keeps_cells);
-        let subject = id.subject();
         let cutting = summarise(
             context,
-            (id.brick, &subject),
+            number,
             PRODUCER_BYTES + brick.memory_bytes() + cutter.memory_bytes(),
             move || (brick, VecDeque::from(tiles), cutter, Buffer::default()),
             |(brick, ..), context| brick.poll_ready(context),
