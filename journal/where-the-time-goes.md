@@ -83,3 +83,7 @@ These had the same kind of disks and links, and 5.8 GB of cells each. Answers we
 
 One node on 32 virtual cores, with one copy on a memory disk, scanned 16.4 GB at 2.4 GB/s with 2 threads, 7.5 with 8, and 12.7 with 32. Its CPU for a GiB doubled on the way. Part of that is the memory disk and shared cores.
 Release 0.4.0 took turns with it, and was the same within the noise.
+
+## With the supply, the kernels and the first scheduler
+
+**The question.** On one overloaded machine, [the scheduler](scheduler.md) could not be told from noise. Does it shorten the tail on 300 unlike machines, and what have the supply, the ledger and the kernels done to the median machine?

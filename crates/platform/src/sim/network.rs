@@ -333,7 +333,8 @@ impl Call {
             && let Some(delay) = self.net.send(&self.to, &self.from, &reply)
         {
             pause(delay).await;
-            drop(caller.send(reply));
+            // As on a real wire, the caller has bytes of its own, and the sender's memory is freed.
+            drop(caller.send(Bytes::copy_from_slice(&reply)));
         }
     }
 }
