@@ -160,7 +160,8 @@ impl JobDriver {
         self.costs.located = Instant::now();
         let mut index = 0;
         if self.job.fence > 1 && self.last_stage() > 0 && self.initial.uploaded.is_none() {
-            index = resume(&self.local, &self.job, &mut self.arrays).await;
+            let last = self.last_stage();
+            index = resume(&self.local, &self.job, last, &mut self.arrays).await;
         }
         loop {
             match self.try_stage(index).await {

@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// Adds the finished stages to a job's sources, and gives the next stage.
-pub async fn resume(local: &LocalNode, job: &Job, arrays: &mut Arrays) -> u32 {
+pub async fn resume(local: &LocalNode, job: &Job, last_stage: u32, arrays: &mut Arrays) -> u32 {
     let stage = |index| StageId { job: job.id, index };
     let first = RunId { stage: stage(0), attempt: job.scrutiny.attempt, variant: 0 };
     let sources = arrays.names().into_iter().map(|it| &arrays.get(it).located.placement);
@@ -34,6 +34,7 @@ pub async fn resume(local: &LocalNode, job: &Job, arrays: &mut Arrays) -> u32 {
         timeout(timeouts::worker_silence(0), asking)
     };
     let answers = join_all(workers.iter().map(ask)).await.into_iter().flatten().flatten();
+    let answers = answers.filter(|finished| finished.len() <= last_stage as usize);
 
     let (mut resumed, mut stages) = (arrays.clone(), Vec::new());
     for (index, located) in (0..).zip(answers.max_by_key(Vec::len).unwrap_or_default()) {

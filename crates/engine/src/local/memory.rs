@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, atomic::AtomicU64},
 };
 
-use halocline_core::{Result, ensure};
+use halocline_core::{Error, Result, ensure};
 use halocline_platform::{Account, Activity, Priority, Share};
 
 use super::{
@@ -15,6 +15,7 @@ use super::{
 
 /// The longest chain of exchanges in one formula.
 pub const DEPTHS: usize = 16;
+const REMEDY: &str = "give the nodes more, or select less";
 
 /// A handle by which to reserve memory for one [`Use`].
 pub struct MemoryUse {
@@ -115,12 +116,16 @@ impl Memory {
         ensure!(
             bytes <= self.bytes.max(LEAST_LIMIT_BYTES),
             Invalid,
-            "one brick of this needs {} MiB at once, and a node's --memory is {} MiB; \
-             give the nodes more, or select less",
+            "one brick of this needs {} MiB at once, and a node's --memory is {} MiB; {REMEDY}",
             bytes.div_ceil(1 << 20),
             self.bytes >> 20
         );
         Ok(())
+    }
+
+    /// Whether an error is such a refusal. Nodes have unlike memories, so it shows no miscalculation.
+    pub fn is_refusal(error: &Error) -> bool {
+        error.message.contains(REMEDY)
     }
 
     /// The most that one job should ask for at once to read or write bricks, if it has the choice.

@@ -43,6 +43,7 @@ pub use self::{
 use super::{losses::Losses, roll::Roll, shards::ShardPlan};
 use crate::{
     crosscheck::vote::{Ballot, Decision, QUORUM},
+    local::Memory,
     timeouts,
     wire::{
         Descent, Outline, Outlook, Report, ShardTask, StripePlan, Suspects, TaskNumber, TaskState,
@@ -125,7 +126,7 @@ pub struct Tally<'a> {
     loans: BTreeMap<NodeId, u64>,
     /// The nodes that have found the job's cells to be invalid. That is a result like any other.
     refusers: Ballot<()>,
-    /// Those of them that had that from no other node.
+    /// Those of them that had that from no other node, and not for want of memory.
     pub own_refusers: BTreeSet<NodeId>,
     /// The inputs that are lost, and since when some have been.
     losses: Option<(Losses, Instant)>,
@@ -290,7 +291,8 @@ impl<'a> Tally<'a> {
                     }
                     self.refusers.cast(node, report.presence, (), &self.suspects);
                     self.refusers.extend(|node| self.roll.presence(node));
-                    self.own_refusers.extend((!report.was_refused).then_some(node));
+                    let is_arithmetic = !report.was_refused && !Memory::is_refusal(error);
+                    self.own_refusers.extend(is_arithmetic.then_some(node));
                     if self.refusers.winner().is_some() {
                         refusal = Some(error.clone());
                     }

@@ -448,6 +448,16 @@ fn a_job_is_invalid_only_once_three_nodes_have_found_it_so() {
 }
 
 #[test]
+fn a_node_with_too_little_memory_has_not_miscalculated() {
+    let refusal = Memory::new(64 << 20).admit(1 << 40).unwrap_err();
+    let mut tally = tally(Instant::now());
+    for (id, error) in [(0, refusal), (1, error!(Invalid, "too large"))] {
+        tally.hear(id, TaskState::Failed { error, unfinished: Vec::new() });
+    }
+    assert_eq!(tally.own_refusers, [NodeId(1)].into());
+}
+
+#[test]
 fn a_worker_that_the_leader_misses_is_replaced_although_it_answers() {
     let mut tally = tally(Instant::now());
     assert_eq!(tally.staffed(&[2, 4], Duration::ZERO), [3]);

@@ -151,9 +151,11 @@ impl Cache {
     /// Keeps nothing more for those of a run's takers that `is_gone` picks, by shard and node.
     pub fn forget(&self, run: RunId, is_gone: impl Fn(ShardId, NodeId) -> bool) {
         let mut state = self.state.lock();
-        let unwanted = state.kept.iter_mut().filter_map(|(&key, kept)| {
+        let State { kept, by_age, .. } = &mut *state;
+        let unwanted = kept.iter_mut().filter_map(|(&key, kept)| {
             let of_run = kept.takers.range_mut((run, false)..=(run, true));
             of_run.for_each(|(_, takers)| takers.retain(|&node| !is_gone(key.0, node)));
+            by_age.extend((!kept.is_awaited()).then_some((kept.serial, key)));
             kept.is_unwanted().then_some(key)
         });
         Vec::from_iter(unwanted).iter().for_each(|key| state.remove(key));
@@ -172,6 +174,11 @@ impl Cache {
 }
 
 impl Kept {
+    /// Whether a voter that keeps in step has yet to take it. Only their window bounds such stretches.
+    fn is_awaited(&self) -> bool {
+        self.takers.iter().any(|(&(_, is_in_step), takers)| is_in_step && !takers.is_empty())
+    }
+
     fn is_unwanted(&self) -> bool {
         self.takers.values().all(BTreeSet::is_empty)
     }
@@ -193,6 +200,7 @@ impl State {
             .or_insert_with(|| voters.iter().copied().collect());
         takers.retain(|it| it != taker || *need == Need::Notice);
         let tiles = kept.tiles.clone();
+        self.by_age.extend((!kept.is_awaited()).then_some((kept.serial, key)));
         if kept.is_unwanted() {
             self.remove(&key);
         }
@@ -232,6 +240,47 @@ impl State {
         if let Some(kept) = self.kept.remove(key) {
             self.by_age.remove(&kept.serial);
             self.bytes -= kept.bytes;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use halocline_core::{JobId, StageId};
+
+    use super::*;
+
+    fn call(job: u64, taker: u64, voters: [u64; 2], need: Need) -> GetStretch {
+        let stage = |job| StageId { job: JobId(job), index: 0 };
+        let shard = ShardId { stage: stage(0), index: 0 };
+        GetStretch {
+            run: RunId { stage: stage(job), attempt: 0, variant: 0 },
+            stretch: StretchName { shard, entry: Entry::default(), tiles: vec![0] },
+            taker: NodeId(taker),
+            voters: voters.map(NodeId).into(),
+            need,
+            is_awaited: false,
+            errand: None,
+        }
+    }
+
+    #[test]
+    fn a_stretch_can_be_pushed_out_once_the_voters_in_step_have_had_it() {
+        for is_forgotten in [false, true] {
+            let (mut state, first) = (State::default(), call(1, 1, [1, 2], Need::InStep));
+            state.insert(&first, ready(Ok(Vec::new())).boxed().shared(), 1);
+            assert!(state.take(&call(2, 3, [3, 4], Need::Plain)).is_some());
+            state.shrink_to(0);
+            assert_eq!(state.bytes, 1);
+
+            let cache = Cache { state: state.into(), least_bytes: 0, most_bytes: 0 };
+            match is_forgotten {
+                true => cache.forget(first.run, |_, _| true),
+                false => assert!(cache.find(&call(1, 2, [1, 2], Need::InStep)).is_some()),
+            }
+            let mut state = cache.state.lock();
+            state.shrink_to(0);
+            assert_eq!(state.bytes, 0);
         }
     }
 }
