@@ -87,3 +87,49 @@ Release 0.4.0 took turns with it, and was the same within the noise.
 ## With the supply, the kernels and the first scheduler
 
 **The question.** On one overloaded machine, [the scheduler](scheduler.md) could not be told from noise. Does it shorten the tail on 300 unlike machines, and what have the supply, the ledger and the kernels done to the median machine?
+
+**The answer.** The supply, the ledger and the kernels took a quarter off the CPU and a sixth off the median machine, and the job takes 5.6 times the limit where 0.5.0 takes 7.2.
+The scheduler, which is not in the product yet, took it to 4.0. **The median machine alone still takes 1.9 times the limit,** which leaves a scheduler no room to reach 2 unless each machine has less to do.
+
+The array and the kind of machines were as above, and the client had a machine of its own. The limit of 3.2 s uses the rates that were measured there, and they were not measured again.
+Each build had its own cluster on the same machines, except that the product and the scheduler shared one stored source. Only the product's binary was built with link-time optimisation.
+Every run was a cold cumsum, and every machine compared a sample with the reference: 0.01% to 0.2% of each output, and all exact. Small jobs and the other operations were not timed.
+
+Times are seconds, as half / 90% / last. Rows are in the order in which they ran. In the first and the last six, the builds took turns.
+
+| Build | Took | Reading | Writing | Substitutes | Hedges | CPU s/GiB | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| 0.5.0 | 29.2 | 10.6 / 16.9 / 28.7 | 10.5 / 17.6 / 28.8 | 116 | 0 | 3.6 | Slower machines: hosts took 48% and 60% of two's cores |
+| Scheduler (40d99a6d) | 21.9 | 7.1 / 9.6 / 19.9 | 6.9 / 9.4 / 21.4 | 84 | 1,897 | 2.5 | More work: one machine received 5.6 GB. The next ended at 13.0 |
+| 0.5.0 | 22.9 | 6.9 / 9.9 / 22.1 | 6.9 / 10.2 / 22.2 | 13 | 0 | 3.0 | A slower machine |
+| Scheduler | **12.1** | 6.3 / 8.5 / 11.8 | 6.4 / 8.5 / 11.8 | 81 | 3 | 2.4 | More work: two read 9 and 10 GB and lent 0.7, where the median read 7 |
+| 0.5.0 | 21.3 | 6.8 / 10.2 / 20.6 | 6.7 / 10.1 / 20.6 | 12 | 0 | 3.0 | Slower machines |
+| Scheduler | **12.8** | 6.5 / 9.1 / 12.5 | 6.6 / 9.1 / 12.5 | 90 | 7 | 2.4 | The same machine, with 9.6 GB and a disk that was 81% busy |
+| Scheduler, `--relieve-all` | 18.4 | 9.6 / 11.9 / 18.0 | 9.4 / 11.8 / 18.1 | 278 | 46,167 | 3.0 | Slower disks, about 90% busy |
+| The same | 16.8 | 9.1 / 11.7 / 16.4 | 9.0 / 11.5 / 16.4 | 261 | 60,018 | 2.9 | A slower machine, and a slower disk |
+| The same | 12.2 | 8.6 / 10.3 / 12.0 | 8.6 / 10.3 / 12.0 | 239 | 13,265 | 2.8 | A slower machine |
+| The same, two killed at 3 s | 16.0 | 9.1 / 11.4 / 14.4 | 9.0 / 11.4 / 13.9 | 269 | 28,006 | 2.9 | Sending went on to the end |
+| The product (2b1218a6) | 18.1 | 6.9 / 13.5 / 17.7 | 6.6 / 12.5 / 17.6 | 39 | 0 | 2.4 | Slower machines, which kept their work |
+| 0.5.0 | 19.6 | 7.5 / 11.4 / 19.0 | 7.5 / 11.4 / 19.0 | 0 | 0 | 3.1 | The same |
+| The product | 18.1 | 6.3 / 9.2 / 17.7 | 6.2 / 9.6 / 17.7 | 13 | 0 | 2.4 | The same |
+| 0.5.0 | 24.4 | 7.1 / 10.9 / 24.1 | 7.1 / 10.9 / 24.0 | 13 | 0 | 3.1 | The same |
+| The product | 14.5 | 5.7 / 8.2 / 14.1 | 5.7 / 8.2 / 14.1 | 0 | 0 | 2.3 | The same |
+| 0.5.0 | 23.1 | 7.5 / 13.3 / 22.6 | 7.6 / 13.2 / 22.6 | 26 | 0 | 3.2 | The same |
+
+These are the shares of all cores' time until 90% had finished writing, in the second run of each build's three turns.
+
+| | Computing | Messages | Other threads | Tunnels and the kernel | Taken by the host | Idle | The disk was busy |
+|---|---|---|---|---|---|---|---|
+| 0.5.0, 24.4 s | 35% | 5% | 11% | 3% | 7% | 39% | 43% |
+| The product, 18.1 s | 33% | 4% | 8% | 3% | 8% | 44% | 50% |
+| Scheduler, 12.1 s | 37% | 6% | 9% | 7% | 6% | 35% | 53% |
+| `--relieve-all`, 16.8 s | 30% | 9% | 8% | 14% | 9% | 30% | 45% |
+
+### What follows
+
+1. **Bring the scheduler back with its default,** which relieves only very slow nodes. It ends at 1.9 times the median machine, where the aim is 1.3.
+2. **Relieving every late node is worse.** It sent 130 GB, tunnels took 14% of all cores, and the median machine went from 6.5 s to 9. The forecast charges a move's links, and not the cores that they use. Its hedges were not traced.
+3. **A borrower needs a bound.** The machine that received 5.6 GB had lost 60% of its cores in the job before.
+4. **Shards are dealt unevenly.** In every run the most that a machine wrote was at least a fifth above the median, and with the scheduler such machines were last.
+5. **Three readings and three writings are most of the rest.** The median machine moves 10 GB, for which its disk needs 5.4 s, and it takes 6.3. So twice the limit probably needs parity that needs no network, and not only less CPU.
+6. Generating the source took 18.0 s with 0.5.0, and 32.5 s with the scheduler's build. That was one run each, and was not traced.

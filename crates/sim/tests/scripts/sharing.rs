@@ -148,8 +148,8 @@ fn the_stretches_of_a_brick_may_be_cut_off_at_every_point() {
     });
 }
 
-/// Changes the tiles of a reply.
-type Flaw = fn(&mut Vec<Vec<u8>>);
+/// Changes the tiles of a reply. With `None` it is a refusal, as for a stretch that has left the cache.
+type Flaw = fn(&mut Option<Vec<Vec<u8>>>);
 
 /// A cluster whose readers do this to every stretch that they send, and a count of those.
 fn with_bad_readers(spoil: Flaw) -> (Cluster, Arc<AtomicUsize>) {
@@ -163,9 +163,13 @@ fn with_bad_readers(spoil: Flaw) -> (Cluster, Arc<AtomicUsize>) {
         type Head = (u8, Vec<Vec<u8>>, Vec<usize>);
         let ((ok, _, lengths), mut cells) = postcard::take_from_bytes::<Head>(&reply).unwrap();
         let tiles = lengths.into_iter().map(|len| cells.split_off(..len).unwrap().to_vec());
-        let mut tiles = Vec::from_iter(tiles);
+        let mut tiles = Some(Vec::from_iter(tiles));
         spoil(&mut tiles);
         counter.fetch_add(1, Relaxed);
+        let Some(tiles) = tiles else {
+            let refusal = halocline_core::error!(Unavailable, "a stretch has left the cache");
+            return postcard::to_stdvec(&Err::<(), _>(refusal)).unwrap().into();
+        };
         let empty = vec![Vec::new(); tiles.len()];
         let head: Head = (ok, empty, tiles.iter().map(Vec::len).collect());
         [postcard::to_stdvec(&head).unwrap(), tiles.concat()].concat().into()
@@ -177,11 +181,12 @@ fn with_bad_readers(spoil: Flaw) -> (Cluster, Arc<AtomicUsize>) {
 }
 
 #[test]
-fn wrong_or_missing_tiles_cost_only_another_read() {
-    let flaws: [Flaw; 3] = [
-        |tiles| tiles.iter_mut().for_each(|tile| tile[100] ^= 1),
-        |tiles| tiles.iter_mut().for_each(|tile| tile.truncate(100)),
-        Vec::clear,
+fn wrong_missing_or_evicted_tiles_cost_only_another_read() {
+    let flaws: [Flaw; 4] = [
+        |tiles| tiles.iter_mut().flatten().for_each(|tile| tile[100] ^= 1),
+        |tiles| tiles.iter_mut().flatten().for_each(|tile| tile.truncate(100)),
+        |tiles| *tiles = Some(Vec::new()),
+        |tiles| *tiles = None,
     ];
     for flaw in flaws {
         let (cluster, spoilt) = with_bad_readers(flaw);

@@ -2,6 +2,7 @@
 
 mod links;
 mod losers;
+mod repeats;
 
 use std::{pin::pin, time::Duration};
 

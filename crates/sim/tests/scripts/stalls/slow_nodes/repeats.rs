@@ -1,0 +1,48 @@
+//! Jobs with parity that follow one which has met a slow node.
+
+use serde_json::{Value, json};
+
+use super::{DISK_TIME, assert_calm, non_voter, run, striping, upload};
+use crate::{SECOND, committed, play};
+
+/// Each has other cells, so that no job can reuse any work.
+fn scan(number: u32) -> Value {
+    json!([{"op": "add", "other": number}, {"op": "cumsum", "dim": "time"}])
+}
+
+/// The shards are equal, so some of eleven nodes hold five and keep two: a third more work.
+fn check_later_jobs(factor: u32, is_source_striped: bool, bound: f64) {
+    let cluster = striping(0);
+    play(&cluster, async |client, _| {
+        let (mut source, victim) = (upload(client).await, non_voter(&cluster).await);
+        if is_source_striped {
+            let job = client.derive(&source, &scan(0), "c").await.unwrap();
+            source = committed(client, job).await.0;
+        }
+        let (healthy, _) = run(client, &source, &scan(1)).await;
+        cluster.machines[victim].set_disk_time(factor * DISK_TIME);
+        assert!(run(client, &source, &scan(2)).await.1.stats.counts["stand_ins"] > 0);
+        for number in [3, 4] {
+            // The last job's leftovers are deleted meanwhile.
+            cluster.sleep(60 * SECOND).await;
+            let (slowed, _) = run(client, &source, &scan(number)).await;
+            assert!(slowed < bound * healthy, "held up: {slowed} s against {healthy} s");
+        }
+
+        cluster.machines[victim].set_disk_time(DISK_TIME);
+        cluster.sleep(60 * SECOND).await;
+        for number in [5, 6] {
+            assert_calm(&run(client, &source, &scan(number)).await.1);
+        }
+    });
+}
+
+#[test]
+fn a_slow_node_costs_later_jobs_with_parity_little() {
+    check_later_jobs(4, false, 1.35);
+}
+
+#[test]
+fn a_slow_node_costs_later_jobs_on_a_source_with_parity_little() {
+    check_later_jobs(10, true, 1.7);
+}
