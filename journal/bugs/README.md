@@ -9,7 +9,8 @@
 | 102 | [cloned-voter-split-the-catalog](cloned-voter-split-the-catalog.md) | A clone that keeps both its address and its machine's id |
 | 103 | [backup-was-open-to-local-users](backup-was-open-to-local-users.md) | Earlier backups keep their modes |
 | 104 to 109 | [lesser-faults-of-disks-and-waits](lesser-faults-of-disks-and-waits.md) | A full ZFS |
-| 191 | [functions-gave-other-answers](functions-gave-other-answers.md) | A few rarer differences, in the README |
+| 191 | [functions-gave-other-answers](functions-gave-other-answers.md) |  |
+| | [masked-was-nan](masked-was-nan.md) | Some uses of `masked` fail their line |
 
 ## The bugs of 0.4.0
 

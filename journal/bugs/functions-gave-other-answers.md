@@ -30,7 +30,7 @@
 
 **Why some lines fail, and are not refused at the call.** Sums of unsigned integers and tests for `masked` are right on nearly all lines, so a refusal would stop sound functions.
 
-**What is not covered.** `masked` is still NaN in arithmetic, conditions and `np.isnan`. The README lists that.
+`masked` was at first still NaN in arithmetic, conditions and `np.isnan`. [It is now a flag](masked-was-nan.md).
 An array of no dimensions is known as one only if `np.array`, `np.asarray`, `np.zeros` or the like made it.
 
 **A wrong turn.** The first lazy `any` wrote a branch even where its test was a constant. Its result was then no constant, and the library refused a sound call of `percentileofscore`. The library's tests showed it.

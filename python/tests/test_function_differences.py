@@ -290,15 +290,65 @@ def stops_early_in_a_helper(x):
         return -1.0
 
 
+def fills_with_a_masked_mean(x):
+    cells = np.empty(3)
+    cells[:] = np.ma.masked_invalid(x).mean()
+    return cells.sum()
+
+
+def adds_up_masked_extremes(x):
+    total, cells = 0.0, np.zeros(3)
+    for k in range(3):
+        cells[k] = part = np.ma.masked_invalid(x[4 * k :]).max()
+        total += part
+    return 1.0 if total != 0 else 2.0, cells, float(total)
+
+
+def gives_masked_or_none(x):
+    least = np.ma.masked_invalid(x).min() if x[0] != np.rint(x[0]) else None
+    return least is None, least is np.ma.masked, 1 if least else 2
+
+
+@pytest.mark.parametrize(
+    "use",
+    [
+        lambda it: 1 if it else 2,
+        lambda it: 1 if np.isnan(it) else 2,
+        lambda it: 1 if not np.isfinite(it) else 2,
+        lambda it: 1 if it != 1 else 2,
+        lambda it: 1 if np.isnan(abs(-it) * 2 + 1) else 2,
+        lambda it: 1 if np.fmax(np.sqrt(it * it), 1.0) else 2,
+        lambda it: math.isnan(it),
+        lambda it: float(it or 5.0),
+        lambda it: np.array([it, 1.0], float),
+        lambda it: float(np.ma.filled(it - 1, -1.0)),
+        lambda it: (np.ma.is_masked(it), it is np.ma.masked, np.ma.isMaskedArray(it)),
+    ],
+)
+@pytest.mark.parametrize("dtype", ["float32", "int16"])
+def test_a_masked_array_with_no_cells_reduces_to_masked(use, dtype):
+    cells = series(dtype, gaps=False)
+    cells[::2] = -1 - np.abs(cells[::2])
+    assert_as_in_python(lambda x: use(np.ma.masked_where(x < 0, x).max()), cells)
+
+
+def test_masked_passes_through_loops_and_branches_and_is_stored_as_nan():
+    assert_as_in_python(adds_up_masked_extremes, series(float))
+    assert_as_in_python(gives_masked_or_none, series(float))
+    (found,) = run(lambda x: 2 * np.ma.masked_invalid(x).max(), cells := series("float32"))
+    np.testing.assert_array_equal(found, 2 * np.fmax.reduce(cells, 1), strict=True)
+
+
 @pytest.mark.parametrize(
     ("function", "remedy"),
     [
         (stops_early_in_a_helper, "write a for loop"),
         (stops_early_in_a_filter, "write a for loop"),
         (stops_early_in_a_generator, "write a for loop"),
-        (lambda x: np.ma.filled(np.ma.masked_invalid(x).mean(), -1.0), "count"),
-        (lambda x: np.ma.is_masked(np.ma.masked_invalid(x).max()), "count"),
-        (lambda x: np.ma.masked_invalid(x).mean() is np.ma.masked, "count"),
+        (lambda x: np.sum(x - np.ma.masked_invalid(x).mean()), "count"),
+        (lambda x: np.where(np.ma.masked_invalid(x).max() > 0, 1, 2), "count"),
+        (lambda x: max(np.ma.masked_invalid(x).min(), 0.0), "count"),
+        (fills_with_a_masked_mean, "count"),
         (lambda x: (x > 2).astype("uint8").sum() - 12 < 0, "use int"),
     ],
 )

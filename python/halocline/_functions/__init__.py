@@ -9,7 +9,7 @@ versions in `library` are written in the same subset of Python.
 |---|---|
 | The program | `code`, `emit`, `ops`, `tidy`, `program` |
 | Numbers and arrays | `kinds`, `numbers`, `arrays`, `shapes`, `indexing` |
-| Other values | `values`, `lists`, `sequences`, `merging` |
+| Other values | `values`, `lists`, `sequences`, `merging`, `masking` |
 | Source | `source`, `liveness`, `frames` |
 | Python | `statements`, `loops`, `expressions`, `operators`, `members` |
 | Calls | `calls`, `decorated`, `versions`, `primitives`, `library` |

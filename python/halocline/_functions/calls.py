@@ -19,6 +19,7 @@ from . import (
     expressions,
     frames,
     kinds,
+    masking,
     members,
     source,
     statements,
@@ -65,6 +66,9 @@ def call(
         return call(function.function, [*function.given, *given], {**function.named, **named})
     if isinstance(function, Record) and "__call__" in vars(function.cls):
         return call(vars(function.cls)["__call__"], [function, *given], named)
+    takes_floats = isinstance(function, np.ufunc) and any(it[0] == "d" for it in function.types)
+    if takes_floats and not named and masking.spreads_over(given):
+        return masking.spread(lambda *numbers: call(function, numbers), given)
     if found := versions.find(function):
         name, own = found
         count = (

@@ -9,7 +9,7 @@ from typing import Any, TypeAlias
 
 import numpy as np
 
-from . import arrays, calls, emit, kinds, members, ops, sequences, shapes, values
+from . import arrays, calls, emit, kinds, masking, members, ops, sequences, shapes, values
 from .arrays import Array, Length
 from .code import ONE, ZERO
 from .frames import Closure
@@ -52,9 +52,8 @@ def _vectorized(function: Any, given: Sequence[Value], named: Named) -> Value:
         result = calls.call(
             function.pyfunc, cells[: len(given)], dict(zip(named, cells[len(given) :], strict=True))
         )
-        results = [
-            members.nan_for_none(it) for it in (result if isinstance(result, tuple) else [result])
-        ]
+        listed = result if isinstance(result, tuple) else [result]
+        results = [members.nan_for_none(it if cores else masking.as_nan(it)) for it in listed]
         if function.otypes:
             results = [
                 converted(it, kinds.of_dtype(to))

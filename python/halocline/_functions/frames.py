@@ -63,9 +63,9 @@ class Frame:
             emit.fail(UnboundLocalError, message)
         if isinstance(value, Maybe):
             emit.fail_if(value.is_unset, UnboundLocalError, message)
-            if value.value is UNSET or value.is_none == FALSE:
+            if value.value is UNSET or value.is_none == value.is_masked == FALSE:
                 return None if value.value is UNSET else value.value
-            return Maybe(value.value, value.is_none, FALSE)
+            return Maybe(value.value, value.is_none, FALSE, value.is_masked)
         return value
 
     def held(self, names: Sequence[str]) -> tuple[Value, ...]:

@@ -13,6 +13,7 @@ from . import (
     emit,
     indexing,
     lists,
+    masking,
     merging,
     ops,
     sequences,
@@ -132,7 +133,9 @@ def put(owner: Value, key: Value, value: Value, name: str) -> None:
     owner = values.definite(owner)
     if isinstance(owner, Array):
         if owner.kind.is_float:
-            value = nan_for_none(value)
+            parts = key if isinstance(key, tuple) else (key,)
+            is_cell = len(parts) == owner.ndim and all(isinstance(it, Number) for it in parts)
+            value = nan_for_none(masking.as_nan(value) if is_cell else value)
         indexing.put(arrays.stored(owner), key, sequences.numeric(value), name)
     elif isinstance(owner, Record) and not hasattr(owner.cls, "_fields"):
         calls.call(attribute(owner, "__setitem__"), [key, value])
@@ -148,5 +151,6 @@ def nan_for_none(value: Value) -> Value:
     """NumPy stores `None` as NaN."""
     nan = values.lifted(np.nan)
     if isinstance(value, values.Maybe):
+        values.check_unmasked(value)
         return merging.chosen(value.is_none, lambda: nan, lambda: value.value)
     return nan if value is None else value

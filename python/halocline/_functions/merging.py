@@ -59,7 +59,7 @@ def same(a: Value, b: Value) -> bool:
     if isinstance(a, Record) and isinstance(b, Record):
         return a.cls is b.cls and all(map(same, a.fields.values(), b.fields.values()))
     if isinstance(a, Maybe) and isinstance(b, Maybe):
-        return (a.is_none, a.is_unset) == (b.is_none, b.is_unset) and same(a.value, b.value)
+        return _absence(a) == _absence(b) and same(a.value, b.value)
     is_plain = isinstance(a, Number | View | Outer | Range | Conflict | Text | str | np.dtype)
     return a is b or (is_plain and type(a) is type(b) and a == b)
 
@@ -68,10 +68,10 @@ def _present(value: Value) -> Value:
     return value.value if isinstance(value, Maybe) else UNSET if value is None else value
 
 
-def _absence(value: Value) -> tuple[Atom, Atom]:
+def _absence(value: Value) -> tuple[Atom, Atom, Atom]:
     if isinstance(value, Maybe):
-        return value.is_none, value.is_unset
-    return TRUE if value is None else FALSE, TRUE if value is UNSET else FALSE
+        return value.is_none, value.is_unset, value.is_masked
+    return TRUE if value is None else FALSE, TRUE if value is UNSET else FALSE, FALSE
 
 
 class Meeting:

@@ -5,10 +5,23 @@ from __future__ import annotations
 import ast
 import operator
 from collections.abc import Mapping
+from functools import partial
 
 import numpy as np
 
-from . import arrays, calls, emit, lists, merging, numbers, ops, sequences, values, versions
+from . import (
+    arrays,
+    calls,
+    emit,
+    lists,
+    masking,
+    merging,
+    numbers,
+    ops,
+    sequences,
+    values,
+    versions,
+)
 from .arrays import Array, Outer, OuterIndex, View
 from .code import FALSE, TRUE, Atom
 from .numbers import Number, boolean
@@ -37,8 +50,8 @@ BINARY: dict[type, tuple[str, str]] = {
     ast.GtE: ("greater_equal", "ge"),
 }
 UNARY = {ast.USub: "negative", ast.UAdd: "positive", ast.Invert: "invert"}
-#: The hint that a function may reduce a masked array with no cells left.
-MAKES_MASKED = ("makes masked",)
+#: These do not take `masked`, which is a float.
+OF_INTEGERS = (ast.BitAnd, ast.BitOr, ast.BitXor, ast.LShift, ast.RShift, ast.Invert)
 
 
 def _is_numpy(value: Value) -> bool:
@@ -48,6 +61,8 @@ def _is_numpy(value: Value) -> bool:
 
 
 def binary(op: ast.operator | ast.cmpop, left: Value, right: Value) -> Value:
+    if not isinstance(op, OF_INTEGERS) and masking.spreads_over([left, right]):
+        return masking.spread(partial(binary, op), [left, right])
     left, right = values.definite(left), values.definite(right)
     name, method = BINARY[type(op)]
     if isinstance(left, Number) and isinstance(right, Number) and name != "matmul":
@@ -82,6 +97,8 @@ def binary(op: ast.operator | ast.cmpop, left: Value, right: Value) -> Value:
 
 
 def in_place(op: ast.operator, left: Value, right: Value) -> Value:
+    if masking.spreads_over([left, right]) and not masking.bare(left).array:
+        return binary(op, left, right)
     left = values.definite(left)
     if isinstance(left, List):
         if not isinstance(op, ast.Add):
@@ -109,6 +126,8 @@ def in_place(op: ast.operator, left: Value, right: Value) -> Value:
 
 
 def unary(op: ast.unaryop, operand: Value) -> Value:
+    if not isinstance(op, OF_INTEGERS) and masking.spreads_over([operand]):
+        return masking.spread(partial(unary, op), [operand])
     operand, name = values.definite(operand), UNARY[type(op)]
     if isinstance(operand, Record):
         return calls.call(getattr(np, name), [operand])
@@ -120,7 +139,9 @@ def unary(op: ast.unaryop, operand: Value) -> Value:
 def truth(value: Value) -> Atom:
     if isinstance(value, Maybe):
         found = merging.chosen(
-            value.is_none, lambda: boolean(FALSE), lambda: boolean(truth(value.value))
+            ops.either(value.is_none, value.is_masked),
+            lambda: boolean(FALSE),
+            lambda: boolean(truth(value.value)),
         )
         return values.number(found).atom
     if isinstance(value := values.definite(value), Number):
@@ -180,19 +201,10 @@ def _equal(left: Value, right: Value) -> Atom | None:
     return TRUE if a == b else FALSE
 
 
-def is_masked(value: Value) -> Atom:
-    """Whether it is NumPy's `masked`. A line fails on a NaN that could stand for that."""
-    value = value.value if isinstance(value, Maybe) else value
-    if isinstance(value, Number) and MAKES_MASKED in emit.writer().hints:
-        with emit.when(numbers.tested("isnan", value)):
-            emit.stop("NaN stands for np.ma.masked on the cluster; test the array's count() first")
-    return FALSE
-
-
 def _identical(left: Value, right: Value) -> Atom:
     for one, other in ((left, right), (right, left)):
         if one is np.ma.masked and other is not one:
-            return is_masked(other)
+            return masking.flag(other)
         if one is None:
             return other.is_none if isinstance(other, Maybe) else TRUE if other is None else FALSE
     for one, other in ((left, right), (right, left)):

@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from . import arrays, emit, kinds, lists, merging, ops, shapes, values
+from . import arrays, emit, kinds, lists, masking, merging, ops, shapes, values
 from .arrays import Array, Formula, Index, View
 from .code import ONE, ZERO, Atom, Constant
 from .kinds import FLOAT64, INT64, Kind
@@ -181,7 +181,7 @@ def numeric(value: Value, if_empty: Kind = FLOAT64) -> Any:
         return _of_columns(value, if_empty)
     if isinstance(value, Mapping | str) or (known := listed(value)) is None:
         return values.unusable(value, "a number or an array")
-    rows = [numeric(it, if_empty) for it in known]
+    rows = [numeric(masking.as_nan(it), if_empty) for it in known]
     kind = kinds.widest(it.kind for it in rows) if rows else if_empty
     try:
         cells = np.array(values.known(tuple(rows)), kind.name)

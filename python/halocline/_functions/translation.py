@@ -11,7 +11,7 @@ import numpy as np
 
 from .._session import Json
 from ..errors import Unsupported
-from . import arrays, calls, decorated, emit, kinds, members, ops, sequences, values
+from . import arrays, calls, decorated, emit, kinds, masking, members, ops, sequences, values
 from .arrays import Array, Length, Outer, View
 from .code import ONE, ZERO, Atom, Buffer, Constant, Site
 from .kinds import Kind
@@ -220,6 +220,7 @@ class _Writing:
                 f"it gives {values.described(returned)} for one cell",
                 "List each output in output_core_dims, as in [[], []]",
             )
+        returned = returned if dims else masking.as_nan(returned)
         result: Array | Number = sequences.numeric(members.nan_for_none(returned))
         shape, lead = (
             arrays.shape_of(result),

@@ -15,7 +15,7 @@ import numpy as np
 
 from . import arrays, emit
 from .arrays import Array, Formula, Outer, OuterIndex, View
-from .code import TRUE, Atom, Buffer, Constant, Part, Site
+from .code import FALSE, TRUE, Atom, Buffer, Constant, Part, Site
 from .kinds import Kind
 from .numbers import Number
 
@@ -26,11 +26,12 @@ UNSET = object()
 
 @dataclass(frozen=True)
 class Maybe:
-    """A value that is `None`, or unset, on some paths."""
+    """A value that is `None`, unset or NumPy's `masked` on some paths."""
 
     value: Value
     is_none: Atom
     is_unset: Atom
+    is_masked: Atom = FALSE
 
 
 @dataclass(frozen=True)
@@ -290,9 +291,16 @@ def unusable(value: Value, wanted: str) -> NoReturn:
     emit.refuse(f"{described(value)} cannot be used as {wanted}", remedy)
 
 
+def check_unmasked(value: Maybe) -> None:
+    if value.is_masked != FALSE:
+        with emit.when(value.is_masked):
+            emit.stop("the cluster cannot use np.ma.masked here; test the array's count() first")
+
+
 def definite(value: Value) -> Value:
-    """Fails where it is `None`."""
+    """Fails where it is `None` or `masked`."""
     if isinstance(value, Maybe):
+        check_unmasked(value)
         emit.fail_if(value.is_none, TypeError, "None is used as a number or an array")
         value = value.value
     if isinstance(value, Conflict):

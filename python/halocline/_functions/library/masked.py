@@ -5,7 +5,7 @@ from typing import Any
 
 import numpy as np
 
-from ..primitives.python import check_unmasked, masked, refuse
+from ..primitives.python import masked_if, refuse, unmasked
 from ..versions import version
 
 
@@ -34,7 +34,8 @@ class Masked:
         return np.sum(~self.mask)
 
     def _reduced(self, work: Any) -> Any:
-        return masked() if self.mask.all() else work(self.compressed())
+        cells = self.compressed()
+        return masked_if(not len(cells), work(cells if len(cells) else np.zeros(1, cells.dtype)))
 
     def sum(self) -> Any:
         return self._reduced(np.sum)
@@ -56,7 +57,6 @@ class Masked:
 def _masked(data: Any, mask: Any = False) -> Any:
     if isinstance(data, Masked):
         return Masked(data.data, data.mask | mask)
-    check_unmasked(data)
     return Masked(np.asarray(data), np.broadcast_to(np.asarray(mask, bool), np.shape(data)))
 
 
@@ -72,12 +72,12 @@ def _masked_invalid(a: Any) -> Any:
 
 @version("numpy.ma.isMaskedArray")
 def _is_masked_array(x: Any) -> Any:
-    return isinstance(x, Masked)
+    return x is np.ma.masked or isinstance(x, Masked)
 
 
 @version("numpy.ma.is_masked")
 def _is_masked(x: Any) -> Any:
-    return bool(_masked(x).mask.any()) if isinstance(x, Masked) else check_unmasked(x)
+    return x is np.ma.masked or (isinstance(x, Masked) and bool(x.mask.any()))
 
 
 @version("numpy.ma.getmaskarray")
@@ -87,8 +87,7 @@ def _mask(arr: Any) -> Any:
 
 @version("numpy.ma.filled")
 def _filled(a: Any, fill_value: Any) -> Any:
-    check_unmasked(a)
-    return a
+    return np.float64(fill_value) if a is np.ma.masked else unmasked(a)
 
 
 @version("numpy.ma.median")

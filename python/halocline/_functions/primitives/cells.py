@@ -8,7 +8,7 @@ from functools import partial
 
 import numpy as np
 
-from .. import arrays, calls, decorated, emit, kinds, numbers, ops, sequences, values
+from .. import arrays, calls, decorated, emit, kinds, masking, numbers, ops, sequences, values
 from ..code import FALSE, Atom
 from ..kinds import BOOL, FLOAT64, PYTHON_INT
 from ..numbers import Number
@@ -74,7 +74,7 @@ def _ignoring_nan(name: str, a: Number, b: Number) -> Number:
 
 
 def _tested(name: str, kind: kinds.Kind, x: Value) -> Number:
-    return Number.of(numbers.tested(name, scalar(x)), kind)
+    return Number.of(numbers.tested(name, scalar(masking.as_nan(x))), kind)
 
 
 def _register_ufuncs() -> None:
@@ -110,7 +110,7 @@ def _special(name: str, x: Number) -> Number:
 
 def _math(name: str, *given: Value) -> Number:
     """Python raises an error where NumPy gives NaN or an infinity. Numba does not."""
-    rules, operands = emit.rules(), [scalar(it) for it in given]
+    rules, operands = emit.rules(), [scalar(masking.as_nan(it)) for it in given]
     if len(operands) != 1 + (name in (*OF_TWO_FLOATS, "power", "fmod")):
         emit.refuse("the cluster's version takes another number of arguments", "Use NumPy's")
     is_narrow = rules.is_numba and all(it.kind == kinds.FLOAT32 for it in operands)

@@ -12,7 +12,19 @@ from typing import Any
 
 import numpy as np
 
-from .. import calls, decorated, emit, lists, members, numbers, operators, ops, sequences, values
+from .. import (
+    calls,
+    decorated,
+    emit,
+    lists,
+    masking,
+    members,
+    numbers,
+    operators,
+    ops,
+    sequences,
+    values,
+)
 from ..arrays import Array, Outer, OuterIndex
 from ..code import FALSE, ONE, TRUE, ZERO, Atom
 from ..frames import Closure
@@ -144,6 +156,7 @@ def _number_of(kind: Kind) -> object:
 @primitive("builtins.isinstance")
 def _isinstance(value: Value, classes: Any) -> Value:
     if isinstance(value, Maybe):
+        values.check_unmasked(value)
         test = _isinstance(value.value, classes).atom
         return boolean(
             ops.choose(value.is_none, TRUE if isinstance(None, classes) else FALSE, test)
@@ -191,7 +204,7 @@ def scalar(value: Value) -> Number:
 def _float(value: Value) -> Value:
     if isinstance(value, str):
         return values.lifted(float(value))
-    number = scalar(value)
+    number = scalar(masking.as_nan(value))
     # Numba leaves a float32 as it is.
     return number if emit.rules().is_numba and number.kind.is_float else numbers.as_float(number)
 
@@ -208,6 +221,8 @@ def _bool(value: Value) -> Value:
 
 @primitive("builtins.abs")
 def _abs(value: Value) -> Value:
+    if masking.spreads_over([value]):
+        return masking.spread(_abs, [value])
     if isinstance(value := values.definite(value), Number):
         return numbers.unary("abs", value)
     return calls.call(np.abs, [value])
@@ -308,18 +323,14 @@ def stop(why: str) -> Any:
 
 
 @primitive()
-def masked() -> Value:
-    """NaN stands for NumPy's `masked`. A loop may already have asked for it, so all is redone."""
-    hints = emit.writer().hints
-    if operators.MAKES_MASKED not in hints:
-        hints[operators.MAKES_MASKED] = True
-        raise emit.Restart
-    return values.lifted(np.nan)
+def masked_if(is_masked: Value, number: Value) -> Value:
+    return Maybe(values.number(number), FALSE, FALSE, operators.truth(is_masked))
 
 
 @primitive()
-def check_unmasked(value: Value) -> Value:
-    return boolean(operators.is_masked(value))
+def unmasked(value: Value) -> Value:
+    """A value that is known not to be `masked` here."""
+    return masking.bare(value)
 
 
 @primitive()

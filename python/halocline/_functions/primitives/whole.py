@@ -15,6 +15,7 @@ from .. import (
     emit,
     indexing,
     kinds,
+    masking,
     members,
     ops,
     sequences,
@@ -71,7 +72,8 @@ def _asarray(a: Value, dtype: Value = None, order: Value = None) -> Value:
         return a if dtype is None else calls.call(members.attribute(a, "astype"), [dtype])
     if dtype is not None and _kind(dtype).is_float:
         known = sequences.listed(a) if isinstance(a, tuple | values.List) else None
-        a = members.nan_for_none(a) if known is None else tuple(map(members.nan_for_none, known))
+        cells = (members.nan_for_none(masking.as_nan(it)) for it in known or ())
+        a = members.nan_for_none(a) if known is None else tuple(cells)
     found = sequences.numeric(a)
     return decorated.converted(found, found.kind.numpy if dtype is None else _kind(dtype))
 
