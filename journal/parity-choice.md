@@ -36,6 +36,28 @@ All times below are single runs of an unoptimised build of 30ff12f, while other 
 | `half`; the same with two disks in each node | Copies | 2.20; 2.49 |
 | `thin` | Copies | 2.45 |
 
+## One model, and a test that load cannot fool
+
+The rule above had three thresholds, and its test counted only its own bytes on the link. So beside other jobs the link seemed slow, and a node that had no quiet test to fall back on gave copies.
+
+**The rule is now one model of a job's time** on a node's disk, link and cores, [as fitted at full size](local-parity.md#the-model). It is asked about copies and about each feed of parity, and counts a cached source as free to read.
+To each it adds one later reduction of the output, since an output is made to be read. That alone puts the line for slow disks at 0.69, where it had been measured at about 0.6 and set at 0.67.
+
+| Where the rates come from | |
+|---|---|
+| What the meters showed in earlier work, with no test | Not built. A node that has only generated or imported has never filled its link. And the rig, like a cloud's quota or a noisy neighbour, changes the rates between jobs: its first job would be planned for no limits at all |
+| The best that a node has ever seen | Not built, for the same reason |
+| **The meters, while the node fills its disk and link up** | Kept. They count all work, so other jobs only help. A node draws on four senders, since a busy one gives it a part of its link. It needs no memory of a quiet test, and no count of replies |
+
+Four cumsums were submitted 2 s apart, on the rig at 20 MB/s. These are the MB/s that each found for the link, in one run of each build.
+
+| | `even`, at 20 | `half`, at 10 |
+|---|---|---|
+| Before | 19, 19, 19 and **1**, which got copies | 9, 9, 9, 9 |
+| After | 20, 18, 18, 18 | 10, 10, 9, 9 |
+
+The disk's meter also counts reads that the page cache answers, so another job on a cached source can still make the disk seem fast, which errs towards copies.
+
 ## The line at two thirds
 
 These are seconds, as copies / parity, from `python -m rig BINARY --setting S --jobs J [--computed-source] --job-flags "--protect P"`. An earlier output has the same protection as the new one.

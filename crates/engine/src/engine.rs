@@ -77,7 +77,6 @@ impl Engine {
                 catalog: local.catalog.clone(),
                 store: local.store.clone(),
                 peers: local.peers.clone(),
-                undisturbed: <_>::default(),
             },
             witnesses: Witnesses::new(local.catalog.clone(), local.peers.clone()),
             fan_out: FanOut::new(local.clone()),

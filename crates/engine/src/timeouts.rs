@@ -152,5 +152,5 @@ const _: () = {
     assert!(is_shorter(STAGE_STUCK.saturating_add(REJOIN), RUN_LEASE));
 };
 
-/// The longest that a node times its disk and link for, as a large job starts.
+/// The longest that each half of a node's test of its disk and link takes, as a large job starts.
 pub const RATE_TEST: Duration = Duration::from_millis(500);

@@ -21,6 +21,12 @@ pub struct Inflow {
 }
 
 impl Inflow {
+    /// The bytes a second that have come between two readings of a `rate`, which were this long apart.
+    pub fn rate_between(earlier: f64, later: f64, time: Duration) -> f64 {
+        let fading = (-time.as_secs_f64() / MEMORY).exp();
+        (later - earlier * fading) / (1.0 - fading)
+    }
+
     fn after(self, time: Duration) -> Self {
         let fading = (-time.as_secs_f64() / MEMORY).exp();
         Self { rate: self.rate * fading, strain: self.strain * fading }

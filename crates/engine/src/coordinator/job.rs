@@ -21,7 +21,7 @@ use super::{
     losses::Losses,
     observers::Observers,
     precedent::{self, Earlier},
-    protection::Choice,
+    protection::{Choice, Feed},
     resume::resume,
     roll::Roll,
     shards,
@@ -212,11 +212,11 @@ impl JobDriver {
         }
     }
 
-    /// Whether the output is to be striped. Only a job's very first try at it is, since its workers
-    /// keep the stripes that they were first told of.
-    fn wants_stripes(&self) -> bool {
-        matches!(self.choice, Some(Choice::Parity(_)))
-            && (self.job.fence, &self.stripes, &self.failure) == (1, &None, &None)
+    /// How keepers are to be fed, if the output is to be striped. Only a job's very first try at it
+    /// is, since its workers keep the stripes that they were first told of.
+    fn wants_stripes(&self) -> Option<Feed> {
+        let is_first = (self.job.fence, &self.stripes, &self.failure) == (1, &None, &None);
+        self.choice.as_ref()?.feed().filter(|_| is_first)
     }
 
     /// Whether a try that makes only copies is to ask an earlier job's keepers for their votes.
@@ -239,7 +239,8 @@ impl JobDriver {
         {
             (setup.spec.stripes, self.stripes) = (plans, Some(own.stripes));
             precedent::enlist_holders(&self.local, setup, &self.arrays);
-            self.choice = Some(Choice::Parity("the job's first coordinator chose it".into()));
+            self.choice =
+                Some(Choice::Parity("the job's first coordinator chose it".into(), Feed::Holders));
         }
     }
 
@@ -257,9 +258,9 @@ impl JobDriver {
         let earlier = Earlier::of(&local, &precedent, stage, &setup.spec);
         earlier.iter().for_each(|it| it.recall_voters(&mut setup, &self.arrays));
         let is_last = run.stage.index == self.last_stage();
-        if is_last && self.wants_stripes() {
+        if let Some(feed) = self.wants_stripes().filter(|_| is_last) {
             setup.spec.stripes =
-                stripes::of_stage(&self.local, &setup, &self.arrays, earlier.as_ref());
+                stripes::of_stage(&self.local, &setup, &self.arrays, earlier.as_ref(), feed);
             self.stripes = Some(setup.spec.stripes.iter().map(|it| it.stripe.clone()).collect());
             precedent::enlist_holders(&self.local, &mut setup, &self.arrays);
             // A job that is cancelled has no chance to say so later.

@@ -118,7 +118,7 @@ impl<'a> Earlier<'a> {
     /// compute for themselves unless a holder is lost.
     pub fn remnants(&self, spec: &Spec, fit: &[NodeId], choice: &Choice) -> Vec<Placed> {
         let is_wanted =
-            |it: &&Stripe| matches!(choice, Choice::Parity(_)) || self.has_lost_holder(it, fit);
+            |it: &&Stripe| matches!(choice, Choice::Parity(..)) || self.has_lost_holder(it, fit);
         self.stripes_of(spec)
             .filter(is_wanted)
             .filter_map(|it| self.remnant(spec, it, fit))

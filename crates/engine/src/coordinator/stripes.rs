@@ -3,7 +3,9 @@
 //! A holder reads and writes its shards, and sends their source twice. A keeper receives all the
 //! source of its stripe. A job waits for its busiest disk or link, so both are evened out in bytes.
 
-use std::{cmp::Reverse, collections::BTreeSet};
+mod gather;
+
+use std::{array, cmp::Reverse, collections::BTreeSet};
 
 use halocline_catalog::{Precedent, Racks};
 use halocline_core::{NodeId, Stripe};
@@ -12,7 +14,7 @@ use super::{
     arrays::{Arrays, StageSetup},
     holders,
     precedent::{Earlier, Placed},
-    protection::Choice,
+    protection::{Choice, Feed},
 };
 use crate::{
     local::LocalNode,
@@ -49,6 +51,11 @@ struct Candidate {
 impl Candidate {
     fn holder(&self) -> NodeId {
         self.nodes[0]
+    }
+
+    fn held_by(mut self, holder: NodeId) -> Self {
+        self.nodes.sort_by_key(|&node| node != holder);
+        self
     }
 }
 
@@ -87,6 +94,7 @@ pub fn of_stage(
     StageSetup { spec, heirs, .. }: &StageSetup,
     arrays: &Arrays,
     earlier: Option<&Earlier>,
+    feed: Feed,
 ) -> Vec<StripePlan> {
     let (members, copies) = (local.catalog.members(), local.catalog.copies());
     let (fit, nodes) = (fit_nodes(local, spec), fit_workers(local, spec));
@@ -108,9 +116,9 @@ pub fn of_stage(
         let taken = BTreeSet::from_iter(stripes.iter().flat_map(|(stripe, ..)| &stripe.members));
         shards.retain(|shard| !taken.contains(&shard.index));
     }
-    let new = plan(shards, &nodes, &racks, spec.layout.shard_count());
+    let new = plan(shards, &nodes, &racks, spec.layout.shard_count(), feed);
     stripes.extend(new.into_iter().map(|(stripe, nodes)| (stripe, nodes, Descent::New)));
-    describe(local, spec, arrays, stripes)
+    describe(local, spec, arrays, stripes, feed)
 }
 
 /// The same for a stage that makes only copies.
@@ -121,7 +129,13 @@ pub fn remnants(
     earlier: &Earlier,
     choice: &Choice,
 ) -> Vec<StripePlan> {
-    describe(local, spec, arrays, earlier.remnants(spec, &fit_nodes(local, spec), choice))
+    describe(
+        local,
+        spec,
+        arrays,
+        earlier.remnants(spec, &fit_nodes(local, spec), choice),
+        Feed::Holders,
+    )
 }
 
 /// The stripes that a job's first coordinator planned for a stage, as the job's `own` precedent has them.
@@ -145,7 +159,7 @@ pub fn resumed(
         Some((stripe.clone(), nodes, descent))
     };
     let stripes = own.stripes.iter().map(place).collect::<Option<Vec<_>>>()?;
-    (!stripes.is_empty()).then(|| describe(local, spec, arrays, stripes))
+    (!stripes.is_empty()).then(|| describe(local, spec, arrays, stripes, Feed::Holders))
 }
 
 /// The nodes that may have places. Groups take them in turn, so each gets its part of every rack.
@@ -166,13 +180,38 @@ fn describe(
     spec: &Spec,
     arrays: &Arrays,
     stripes: Vec<Placed>,
+    feed: Feed,
 ) -> Vec<StripePlan> {
     let lanes = local.workers().cores().div_ceil(CORES_A_LANE);
     let finish = |(number, (stripe, nodes, descent)): (u32, Placed)| {
         let source_bytes = stripe.members.iter().map(|&it| arrays.bytes_read(spec, it)).collect();
-        StripePlan { stripe: Stripe { number, ..stripe }, nodes, source_bytes, lanes, descent }
+        let reads_own = |&shard: &u32| {
+            let has_all =
+                |node| arrays.bytes_on(spec, shard, node) == arrays.bytes_read(spec, shard);
+            array::from_fn(|at| feed == Feed::OwnDisks && has_all(nodes[stripe.members.len() + at]))
+        };
+        let reads_own = stripe.members.iter().map(reads_own).collect();
+        let stripe = Stripe { number, ..stripe };
+        StripePlan { stripe, nodes, source_bytes, reads_own, lanes, descent }
     };
     (0..).zip(stripes).map(finish).collect()
+}
+
+/// Stripes stay within groups of nodes, so that three losses seldom meet in one.
+fn groups(nodes: usize) -> usize {
+    (nodes / (USUAL_MEMBERS + Stripe::PARITIES + SPARES)).max(1)
+}
+
+/// About how many copies of an output its stripes take on so many nodes, with their padding.
+pub fn copies_written(nodes: usize) -> f64 {
+    let members = nodes.saturating_sub(Stripe::PARITIES + SPARES).clamp(1, USUAL_MEMBERS);
+    1.2 + Stripe::PARITIES as f64 / members as f64
+}
+
+/// About how many of a source's copies are sent to keepers that read all that they have themselves.
+/// A shard's other replicas are seldom in its holder's group, unless there is only one.
+pub fn sources_lacked(nodes: usize) -> f64 {
+    if groups(nodes) == 1 { 1.0 } else { 2.0 }
 }
 
 /// Each stripe, with the node at each of its places. A shard that fits in none is left out.
@@ -181,14 +220,15 @@ fn plan(
     nodes: &[NodeId],
     racks: &Racks,
     period: u32,
+    feed: Feed,
 ) -> Vec<(Stripe, Vec<NodeId>)> {
     shards.iter_mut().for_each(|shard| shard.nodes.retain(|node| nodes.contains(node)));
     shards.retain(|shard| !shard.nodes.is_empty());
     shards.sort_by_key(|shard| Reverse(shard.bytes));
     let holders = holders::choose(shards.iter().map(|shard| (shard.bytes, &shard.nodes[..])));
-    shards.iter_mut().zip(holders).for_each(|(shard, holder)| shard.nodes = vec![holder]);
-    // Stripes stay within groups of nodes, so that three losses seldom meet in one.
-    let groups = (nodes.len() / (USUAL_MEMBERS + Stripe::PARITIES + SPARES)).max(1);
+    let shards =
+        Vec::from_iter(shards.into_iter().zip(holders).map(|(it, holder)| it.held_by(holder)));
+    let groups = groups(nodes.len());
     let drafts = (0..groups).flat_map(|group| {
         let pairs = nodes.chunks(Stripe::PARITIES).skip(group).step_by(groups);
         let mut group = Vec::from_iter(pairs.flatten().copied());
@@ -200,8 +240,12 @@ fn plan(
             let kept = |node| drafts.iter().filter(|it| it.keepers.contains(node)).count();
             (group.iter().map(kept).max(), drafts)
         });
-        let (_, drafts) = deals.min_by_key(|&(most_kept, _)| most_kept).unwrap_or_default();
-        drafts.into_iter().filter(|draft| draft.keepers.len() == Stripe::PARITIES)
+        let (_, mut drafts) = deals.min_by_key(|&(most_kept, _)| most_kept).unwrap_or_default();
+        drafts.retain(|draft| draft.keepers.len() == Stripe::PARITIES);
+        if feed == Feed::OwnDisks && groups == 1 {
+            gather::gather(&mut drafts, &group, racks);
+        }
+        drafts
     });
     let finish = |(number, mut draft): (u32, Draft)| {
         draft.members.sort_by_key(|member| member.index);
@@ -319,13 +363,15 @@ mod tests {
 
     #[test]
     fn places_are_on_different_nodes_and_at_most_two_in_a_rack() {
-        for (count, rack_count) in [(5, 0), (6, 0), (7, 0), (12, 0), (12, 3), (30, 10), (100, 0)] {
+        let clusters = [(5, 0), (6, 0), (7, 0), (12, 0), (12, 3), (18, 6), (30, 10), (100, 0)];
+        let cases = clusters.into_iter().flat_map(|it| [(it, Feed::Holders), (it, Feed::OwnDisks)]);
+        for ((count, rack_count), feed) in cases {
             let nodes = Vec::from_iter((0..count).map(NodeId));
             let rack = |node: NodeId| node.0.checked_rem(rack_count).map(|it| it.to_string());
             let names = Vec::from_iter(nodes.iter().map(|&node| (node, rack(node))));
             let racks = Racks::for_replicas(names.iter().map(|it| (it.0, it.1.as_deref())), 3);
             let (shards, mut striped) = (shards(count, 0), BTreeSet::new());
-            for (stripe, places) in plan(shards.clone(), &nodes, &racks.for_stripes(), 1) {
+            for (stripe, places) in plan(shards.clone(), &nodes, &racks.for_stripes(), 1, feed) {
                 assert_eq!(BTreeSet::from_iter(&places).len(), stripe.shards().count());
                 assert!(places.len() + SPARES <= nodes.len());
                 for name in places.iter().filter_map(|&node| rack(node)) {
@@ -347,7 +393,9 @@ mod tests {
         let nodes = Vec::from_iter((0..12).map(NodeId));
         for shards in (0..20).map(|seed| shards(12, seed)) {
             let (mut held, mut kept) = ([0; 12], [0; 12]);
-            for (stripe, places) in plan(shards.clone(), &nodes, &Racks::default(), 1) {
+            for (stripe, places) in
+                plan(shards.clone(), &nodes, &Racks::default(), 1, Feed::Holders)
+            {
                 for (&index, holder) in stripe.members.iter().zip(&places) {
                     let bytes = shards[index as usize].bytes;
                     held[holder.0 as usize] += bytes;
@@ -361,11 +409,37 @@ mod tests {
     }
 
     #[test]
+    fn keepers_that_read_their_own_disks_have_most_of_the_source() {
+        for count in [6, 9, 12, 16] {
+            let (nodes, shards) = (Vec::from_iter((0..count).map(NodeId)), shards(count, count));
+            let (mut held, mut lacked) = (vec![0; nodes.len()], 0);
+            for (stripe, places) in
+                plan(shards.clone(), &nodes, &Racks::default(), 1, Feed::OwnDisks)
+            {
+                for (&index, holder) in stripe.members.iter().zip(&places) {
+                    let Candidate { bytes, nodes, .. } = &shards[index as usize];
+                    let keepers = places[stripe.members.len()..].iter();
+                    lacked += bytes * keepers.filter(|it| !nodes.contains(it)).count() as u64;
+                    held[holder.0 as usize] += bytes;
+                }
+            }
+            let all = shards.iter().map(|shard| shard.bytes).sum::<u64>();
+            assert!(
+                lacked as f64 <= sources_lacked(nodes.len()) * all as f64,
+                "{count}: {lacked} of {all}"
+            );
+            assert!(held.iter().all(|&bytes| bytes < all / count * 14 / 10), "{held:?}");
+        }
+    }
+
+    #[test]
     fn no_keeper_has_much_more_than_its_share_on_any_number_of_nodes() {
         for count in (6..40).chain([100, 301, 1000]) {
             let (nodes, shards) = (Vec::from_iter((0..count).map(NodeId)), shards(count, count));
             let mut kept = vec![0; nodes.len()];
-            for (stripe, places) in plan(shards.clone(), &nodes, &Racks::default(), 1) {
+            for (stripe, places) in
+                plan(shards.clone(), &nodes, &Racks::default(), 1, Feed::Holders)
+            {
                 let bytes: u64 = stripe.members.iter().map(|&it| shards[it as usize].bytes).sum();
                 places[stripe.members.len()..].iter().for_each(|it| kept[it.0 as usize] += bytes);
             }

@@ -13,12 +13,11 @@ use halocline_catalog::{Catalog, Version};
 use halocline_core::{Peer, Result, ShardId};
 use halocline_platform::Platform;
 use halocline_store::Store;
-use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
     local::Peers,
-    wire::{GetFiller, GetUsage, NodeUsage, Rates, RunTest, Test, Timing},
+    wire::{GetFiller, GetUsage, NodeUsage, RunTest, Test, Timing},
 };
 
 /// How long each node downloads for, how much it asks for in one call, and how many calls it has open.
@@ -32,8 +31,6 @@ pub struct Probe {
     pub(crate) catalog: Catalog,
     pub(crate) store: Store,
     pub(crate) peers: Peers,
-    /// The rates that this node last found while it had no other work.
-    pub(crate) undisturbed: Mutex<Option<Rates>>,
 }
 
 impl Probe {

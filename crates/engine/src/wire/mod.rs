@@ -218,8 +218,9 @@ calls! {
     /// Asks for bytes that mean nothing, to time the network.
     Bulk GetFiller { bytes: usize } -> Bytes as whole;
 
-    /// Has a node time its disk over so many bytes, and meanwhile its link from another node.
-    Control GetRates { from: Peer, bytes: u64 } -> Rates;
+    /// Has a node time its disk over so many bytes, and meanwhile its link from other nodes. It also
+    /// looks whether some shards are in its page cache.
+    Control GetRates { from: Vec<Peer>, bytes: u64, source: Vec<ShardId> } -> Rates;
 
     Control GetUsage {} -> NodeUsage;
 

@@ -43,11 +43,6 @@ pub struct Rates {
     pub disk: u64,
     pub link: u64,
     pub cores: u64,
-}
-
-impl Rates {
-    /// Whether the link is too slow for parity, beside this disk.
-    pub fn has_slow_link(&self) -> bool {
-        self.link < self.disk / 3 * 2
-    }
+    /// Whether the job's source is in its page cache.
+    pub is_cached: bool,
 }

@@ -12,6 +12,8 @@ pub struct StripePlan {
     pub nodes: Vec<NodeId>,
     /// By data place, the size of what the member is made from.
     pub source_bytes: Vec<u64>,
+    /// By data place, whether each keeper reads that from its own disk, and not through the holder.
+    pub reads_own: Vec<[bool; Stripe::PARITIES]>,
     /// How many of a member's bricks each of its voters makes at a time.
     pub lanes: usize,
     pub descent: Descent,
@@ -39,6 +41,12 @@ impl StripePlan {
 
     pub fn keepers(&self) -> &[NodeId] {
         &self.nodes[self.stripe.members.len()..]
+    }
+
+    /// The keepers that take the source of the member at a place from its holder.
+    pub fn takers(&self, place: usize) -> Vec<NodeId> {
+        let keepers = self.keepers().iter().zip(self.reads_own[place]);
+        keepers.filter(|(_, reads_own)| !reads_own).map(|(&keeper, _)| keeper).collect()
     }
 }
 

@@ -11,7 +11,7 @@ use std::sync::{
 
 use halocline_catalog::{Job, Located, Version};
 use halocline_core::Stripe;
-use halocline_engine::Striping;
+use halocline_engine::{Sharing, Striping};
 use halocline_sim::{Client, Cluster, STRIPE_SEEDS, Setup, repaired, run, run_flawed, suspects};
 use serde_json::json;
 
@@ -49,6 +49,35 @@ fn three_voters_share_one_reading() {
     play(&striping(), async |client, source| {
         let (_, job) = derive(client, &source, &json!([{"op": "abs"}])).await;
         assert!(job.stats.counts["bytes_read"] < source.schema.bytes() * 5 / 4, "{job:?}");
+    });
+}
+
+#[test]
+fn keepers_that_read_their_own_disks_are_sent_little_and_outlive_two_losses() {
+    let mut setup = Setup::new(0);
+    (setup.settings.striping, setup.settings.compress) = (Striping::Always, false);
+    setup.settings.sharing = Sharing::Never;
+    let cluster = Cluster::new(setup);
+    play(&cluster, async |client, source| {
+        let taken = Arc::new(AtomicUsize::new(0));
+        let count = taken.clone();
+        on_reached(&cluster, move |_, step| {
+            count.fetch_add((step == "stretch.before_send").into(), Relaxed);
+        });
+        let (output, _) = derive(client, &source, &json!([{"op": "abs"}])).await;
+        let bricks = output.layout.bricks(&output.schema.region).count();
+        assert!(
+            output.striped_bytes > 0 && (1..bricks).contains(&taken.load(Relaxed)),
+            "{taken:?}"
+        );
+        let count = Arc::new(AtomicUsize::new(0));
+        on_reached(&cluster, move |machine, step| {
+            if step == "brick.half_written" && [2, 9].contains(&count.fetch_add(1, Relaxed)) {
+                machine.power_cut();
+            }
+        });
+        derive(client, &source, &cumsum()).await;
+        boot_all(&cluster);
     });
 }
 

@@ -9,7 +9,7 @@ use halocline_core::{Protect, Region, Result, Stage, Stripe, ensure, error};
 use self::rule::Demand;
 use super::{arrays::Arrays, stripes::LEAST_NODES};
 use crate::{
-    local::{LocalNode, Striping},
+    local::{LocalNode, Sharing, Striping},
     wire::Spec,
 };
 
@@ -17,7 +17,16 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Choice {
     Copies(String),
-    Parity(String),
+    Parity(String, Feed),
+}
+
+/// Where the keepers of a stripe get its source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Feed {
+    /// Each member's holder reads it once, and sends it to both. That spares the disks.
+    Holders,
+    /// They read what they have, and stripes are chosen so that they have much. That spares links and cores.
+    OwnDisks,
 }
 
 impl Choice {
@@ -29,12 +38,13 @@ impl Choice {
         spec: &Spec,
         arrays: &Arrays,
     ) -> Self {
+        let given = async |why: &str| Self::Parity(why.into(), Feed::of(local, spec, arrays).await);
         match (job.protect, obstacle(local, job), local.settings.striping) {
             (Protect::Copies, ..) => Self::Copies("the job asked for them".into()),
             (_, Some(why), _) => Self::Copies(why),
-            (Protect::Parity, ..) => Self::Parity("the job asked for it".into()),
+            (Protect::Parity, ..) => given("the job asked for it").await,
             (.., Striping::Never) => Self::Copies("the job did not ask for parity".into()),
-            (.., Striping::Always) => Self::Parity("the node gives it to every output".into()),
+            (.., Striping::Always) => given("the node gives it to every output").await,
             (.., Striping::WhenFaster) => Self::faster(local, job, precedent, spec, arrays).await,
         }
     }
@@ -53,7 +63,11 @@ impl Choice {
             && (job.input.reads_edited_version() || has_grown(&previous.schema.region, job))
         {
             let why = "a rerun keeps the protection of the version that it replaces".into();
-            return if previous.striped_bytes > 0 { Self::Parity(why) } else { Self::Copies(why) };
+            return if previous.striped_bytes > 0 {
+                Self::Parity(why, Feed::Holders)
+            } else {
+                Self::Copies(why)
+            };
         }
         let demand = Demand::of(spec, arrays);
         if let Some(why) = demand.reason_for_copies() {
@@ -63,12 +77,18 @@ impl Choice {
             && !precedent.stripes.is_empty()
             && (precedent.source == job.placed_with() || job.input.reads_edited_version())
         {
-            return Self::Parity("an earlier run had it, and its work can be reused".into());
+            let why = "an earlier run had it, and its work can be reused".into();
+            return Self::Parity(why, Feed::Holders);
         }
-        match survey::rates(local, spec.placement.nodes(), demand.source).await {
+        match survey::rates(local, spec, arrays, demand.source).await {
             Some(rates) => demand.choose(rates),
             None => Self::Copies("the disks and links could not be measured".into()),
         }
+    }
+
+    /// None for copies.
+    pub fn feed(&self) -> Option<Feed> {
+        if let &Self::Parity(_, feed) = self { Some(feed) } else { None }
     }
 
     /// What the job says of it, once so many of its data shards have been committed in stripes.
@@ -76,12 +96,27 @@ impl Choice {
         const CAUSES: &str = "too few shards were on different nodes, or a node failed or was slow";
         match self {
             Self::Copies(why) => format!("copies, because {why}"),
-            Self::Parity(_) if striped == 0 => format!("copies, because {CAUSES}"),
-            Self::Parity(why) if striped == shards => format!("parity, because {why}"),
-            Self::Parity(why) => format!(
+            Self::Parity(..) if striped == 0 => format!("copies, because {CAUSES}"),
+            Self::Parity(why, _) if striped == shards => format!("parity, because {why}"),
+            Self::Parity(why, _) => format!(
                 "parity, because {why}; {} of {shards} shards have copies, because {CAUSES}",
                 shards - striped
             ),
+        }
+    }
+}
+
+impl Feed {
+    /// The quicker one, for an output that gets parity in any case.
+    async fn of(local: &LocalNode, spec: &Spec, arrays: &Arrays) -> Self {
+        let demand = Demand::of(spec, arrays);
+        match local.settings.sharing {
+            Sharing::Never => Self::OwnDisks,
+            Sharing::WhenUseful if !demand.is_small() => {
+                let rates = survey::rates(local, spec, arrays, demand.source).await;
+                rates.map_or(Self::Holders, |rates| demand.with_parity(rates).1)
+            }
+            Sharing::WhenUseful | Sharing::Always => Self::Holders,
         }
     }
 }

@@ -1,21 +1,25 @@
-//! Whether parity would make an output sooner than copies. It does no I/O.
+//! Whether parity would be quicker than copies, to make an output and to read it once. It does no I/O.
 //!
-//! Parity writes half as much. But its keepers have no copy of the source, so that is sent twice,
-//! and so is the output whenever a later job reads it.
+//! Parity writes half as much. But its keepers lack much of the source, so that is sent to them,
+//! and all of the output is sent twice whenever a later job reads it.
 
 use halocline_core::{Action, Formula, Layout, ScanKind};
 
-use super::Choice;
+use super::{Choice, Feed};
 use crate::{
-    coordinator::arrays::Arrays,
+    coordinator::{arrays::Arrays, stripes},
     wire::{Rates, Spec},
 };
 
 /// An output is small if one stored copy is expected to take less than this on each node.
 const LEAST_BYTES: u64 = 32 << 20;
 /// About the bytes of cells that one core takes through one operator in a second. Reading counts as one.
-const CORE_RATE: u64 = 1_500_000_000;
-const VOTERS: u64 = 3;
+const CORE_RATE: f64 = 2.5e9;
+/// About the bytes that one core can both send and receive in a second.
+const SENDING_RATE: f64 = 0.5e9;
+const VOTERS: f64 = 3.0;
+/// The later job that reads an output is taken to be a reduction.
+const LATER_OPERATORS: f64 = 2.0;
 
 /// What a stage asks of each node, in bytes.
 #[derive(Clone, Copy)]
@@ -26,8 +30,41 @@ pub struct Demand {
     output: u64,
     /// The cells of all its operators, for one vote.
     computed: u64,
+    /// The cells of its output.
+    cells: u64,
+    nodes: usize,
+    /// The copies of its source that keepers lack.
+    lacked: f64,
     is_flat: bool,
     reads_twice: bool,
+}
+
+/// One job's work on a node, in bytes. Its voters want three copies of its `source`.
+#[derive(Clone, Copy)]
+struct Work {
+    source: f64,
+    is_cached: bool,
+    written: f64,
+    /// For one vote.
+    computed: f64,
+}
+
+impl Work {
+    /// Its time, if so many of those copies are `sent` and the rest are read. Cores and disks overlap
+    /// imperfectly, and this mean of their times fits the measured ones (journal/local-parity.md).
+    fn seconds(self, sent: f64, Rates { disk, link, cores, .. }: Rates) -> f64 {
+        let read = if self.is_cached { 0.0 } else { (VOTERS - sent) * self.source };
+        let at_disk = (read + self.written) / disk as f64;
+        let cpu = VOTERS * self.computed / CORE_RATE + sent * self.source / SENDING_RATE;
+        let at_cores = cpu / cores as f64;
+        (at_disk.powi(3) + at_cores.powi(3)).cbrt().max(sent * self.source / link as f64)
+    }
+
+    /// The same where every voter has the source, and they share as much of its reading as pays.
+    fn seconds_on_copies(self, rates: Rates) -> f64 {
+        let shares = (0..=8).map(|eighths| f64::from(eighths) / 8.0 * (VOTERS - 1.0));
+        shares.map(|sent| self.seconds(sent, rates)).fold(f64::INFINITY, f64::min)
+    }
 }
 
 impl Demand {
@@ -44,21 +81,33 @@ impl Demand {
             }
         }
         let output = spec.stage.output.cells() as f64 * spec.stage.dtype.size() as f64;
-        let each = |bytes: f64| bytes as u64 / spec.placement.nodes().len().max(1) as u64;
+        let nodes = spec.placement.nodes().len().max(1);
+        let each = |bytes: f64| bytes as u64 / nodes as u64;
         Self {
             source: each(stored),
             output: each(output * stored / f64::max(plain, 1.0)),
             computed: each(computed),
+            cells: each(output),
+            nodes,
+            lacked: if spec.striped.is_empty() {
+                stripes::sources_lacked(nodes)
+            } else {
+                VOTERS - 1.0
+            },
             is_flat: is_flat(formula),
             reads_twice: reads_twice(formula, &spec.layout),
         }
+    }
+
+    pub fn is_small(&self) -> bool {
+        self.output < LEAST_BYTES
     }
 
     /// Why no hardware would make parity worth having.
     pub fn reason_for_copies(&self) -> Option<&'static str> {
         if self.source == 0 {
             Some("the output is not on its source's grid")
-        } else if self.output < LEAST_BYTES {
+        } else if self.is_small() {
             Some("the output is small")
         } else if self.is_flat || self.output < self.source / 3 {
             Some("the output is expected to be far smaller than its source")
@@ -69,17 +118,31 @@ impl Demand {
         }
     }
 
-    pub fn choose(&self, found @ Rates { disk, link, cores }: Rates) -> Choice {
-        let seconds = |bytes: u64, rate: u64| bytes as f64 / rate as f64;
-        let with_copies = seconds(self.source + VOTERS * self.output, disk);
-        let [link_mb, disk_mb] = [link, disk].map(|rate| rate as f64 / 1e6);
-        let rates = format!("links of {link_mb:.0} MB/s and disks of {disk_mb:.0} MB/s");
-        if found.has_slow_link() || seconds((VOTERS - 1) * self.source, link) >= with_copies {
-            Choice::Copies(format!("they are faster with {rates}"))
-        } else if seconds(VOTERS * self.computed, cores * CORE_RATE) >= with_copies {
-            Choice::Copies(format!("cores are the limit, with {rates}"))
-        } else {
-            Choice::Parity(format!("it is faster with {rates}"))
+    fn writing(&self, copies: f64, Rates { is_cached, .. }: Rates) -> Work {
+        let (source, computed) = (self.source as f64, self.computed as f64);
+        Work { source, is_cached, written: copies * self.output as f64, computed }
+    }
+
+    /// The seconds to make the output with parity, and the feed that gives them.
+    pub fn with_parity(&self, rates: Rates) -> (f64, Feed) {
+        let work = self.writing(stripes::copies_written(self.nodes), rates);
+        let [held, own] = [VOTERS - 1.0, self.lacked].map(|sent| work.seconds(sent, rates));
+        if own < held { (own, Feed::OwnDisks) } else { (held, Feed::Holders) }
+    }
+
+    pub fn choose(&self, rates: Rates) -> Choice {
+        let (source, computed) = (self.output as f64, LATER_OPERATORS * self.cells as f64);
+        let reading = Work { source, is_cached: false, written: 0.0, computed };
+        let with_copies =
+            self.writing(VOTERS, rates).seconds_on_copies(rates) + reading.seconds_on_copies(rates);
+        let (with_parity, feed) = self.with_parity(rates);
+        let ([link, disk], cores) =
+            ([rates.link, rates.disk].map(|it| it as f64 / 1e6), rates.cores);
+        let hardware =
+            format!("links of {link:.0} MB/s, disks of {disk:.0} MB/s and {cores} cores");
+        match with_parity + reading.seconds(VOTERS - 1.0, rates) < with_copies {
+            true => Choice::Parity(format!("it is faster with {hardware}"), feed),
+            false => Choice::Copies(format!("they are faster with {hardware}")),
         }
     }
 }
@@ -115,36 +178,60 @@ mod tests {
     use super::*;
 
     const GB: u64 = 1_000_000_000;
-    const SCAN: Demand =
-        Demand { source: GB, output: GB, computed: 5 * GB, is_flat: false, reads_twice: false };
+    const SCAN: Demand = Demand {
+        source: GB,
+        output: GB,
+        computed: 4 * GB,
+        cells: 2 * GB,
+        nodes: 12,
+        lacked: 1.0,
+        is_flat: false,
+        reads_twice: false,
+    };
 
-    fn gets_parity(demand: Demand, disk_mb: u64, link_mb: u64, cores: u64) -> bool {
-        let rates = Rates { disk: disk_mb * 1_000_000, link: link_mb * 1_000_000, cores };
-        demand.reason_for_copies().is_none() && matches!(demand.choose(rates), Choice::Parity(_))
+    fn rates(disk_mb: u64, link_mb: u64, cores: u64) -> Rates {
+        Rates { disk: disk_mb * 1_000_000, link: link_mb * 1_000_000, cores, is_cached: false }
+    }
+
+    /// None for copies.
+    fn feed(demand: Demand, rates: Rates) -> Option<Feed> {
+        demand.choose(rates).feed().filter(|_| demand.reason_for_copies().is_none())
     }
 
     #[test]
-    fn parity_needs_links_of_two_thirds_of_the_disks_rate() {
-        let chosen = [0, 10, 20, 26, 27, 40, 120].map(|link| gets_parity(SCAN, 40, link, 2));
+    fn parity_needs_links_of_about_two_thirds_of_the_disks_rate() {
+        let chosen = [1, 10, 20, 25, 30, 40, 120].map(|it| feed(SCAN, rates(40, it, 2)).is_some());
         assert_eq!(chosen, [false, false, false, false, true, true, true]);
     }
 
     #[test]
     fn a_smaller_output_needs_faster_links_and_a_tiny_one_keeps_copies() {
         let smaller = Demand { output: GB * 2 / 5, ..SCAN };
-        assert_eq!([30, 40].map(|link| gets_parity(smaller, 40, link, 2)), [false, true]);
+        assert_eq!([30, 50].map(|it| feed(smaller, rates(40, it, 2)).is_some()), [false, true]);
         for demand in [
             Demand { output: GB / 4, ..SCAN },
             Demand { is_flat: true, ..SCAN },
             Demand { reads_twice: true, ..SCAN },
             Demand { source: 1 << 20, output: 1 << 20, computed: 0, ..SCAN },
         ] {
-            assert!(!gets_parity(demand, 40, 4000, 2));
+            assert_eq!(feed(demand, rates(40, 4000, 2)), None);
         }
     }
 
     #[test]
     fn fast_disks_get_parity_only_with_the_cores_to_fill_them() {
-        assert_eq!([2, 32].map(|cores| gets_parity(SCAN, 2000, 3000, cores)), [false, true]);
+        assert_eq!(
+            [2, 32].map(|it| feed(SCAN, rates(2000, 3000, it))),
+            [None, Some(Feed::Holders)]
+        );
+    }
+
+    #[test]
+    fn keepers_read_for_themselves_if_the_source_is_cached_or_links_or_cores_are_scarce() {
+        let cached = Rates { is_cached: true, ..rates(200, 1000, 3) };
+        assert_eq!(feed(SCAN, cached), Some(Feed::OwnDisks));
+        let feeds = [rates(40, 40, 2), rates(40, 10, 2), rates(2000, 3000, 2)];
+        let feeds = feeds.map(|it| SCAN.with_parity(it).1);
+        assert_eq!(feeds, [Feed::Holders, Feed::OwnDisks, Feed::OwnDisks]);
     }
 }

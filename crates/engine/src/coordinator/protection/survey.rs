@@ -1,35 +1,41 @@
 //! Asking a few of a stage's nodes how fast their disks and links are.
 
 use futures::future::join_all;
-use halocline_core::Peer;
+use halocline_core::{Peer, ShardId};
 use tokio::time::timeout;
 
 use crate::{
+    coordinator::arrays::Arrays,
     local::LocalNode,
     timeouts,
-    wire::{GetRates, Rates},
+    wire::{GetRates, Rates, Spec},
 };
 
 /// With this many, one odd node or test decides nothing. A small cluster has fewer.
 const TESTS: usize = 7;
-/// A test gives nothing if its disk takes the whole write in one burst.
+/// A busy sender gives each taker only a part of its link, so a test draws on this many.
+const SENDERS: usize = 4;
 const LEAST_ANSWERS: usize = 2;
 /// A test writes one part in so many of what each node will read, and so takes a hundredth of the job.
 const PARTS: u64 = 40;
 const LEAST_BYTES: u64 = 2 << 20;
-const MOST_BYTES: u64 = 64 << 20;
+const MOST_BYTES: u64 = 48 << 20;
 
 /// The median rates, if enough tests give some. `source` is the bytes that each node is to read.
-pub async fn rates(local: &LocalNode, nodes: &[Peer], source: u64) -> Option<Rates> {
-    let mut nodes = Vec::from_iter(nodes.iter().filter(|node| {
+pub async fn rates(local: &LocalNode, spec: &Spec, arrays: &Arrays, source: u64) -> Option<Rates> {
+    let mut nodes = Vec::from_iter(spec.placement.nodes().iter().filter(|node| {
         local.catalog.hears(node.id) && !local.peers.is_silent(node, timeouts::HEDGE_SILENCE)
     }));
     nodes.sort_by_cached_key(|_| local.platform.host.random());
     let bytes = (source / PARTS).clamp(LEAST_BYTES, MOST_BYTES);
+    // There are no fewer senders than tests, so that those together can fill every link.
+    let (tested, senders) = nodes.split_at(TESTS.min(nodes.len() / 2));
     let mut tests = Vec::new();
-    for pair in nodes.chunks_exact(2).take(TESTS) {
-        let call = local.peers.send(pair[0], GetRates { from: pair[1].clone(), bytes }, None);
-        tests.push(timeout(3 * timeouts::RATE_TEST, call));
+    for (at, &node) in tested.iter().enumerate() {
+        let from = senders.iter().cycle().skip(at).take(SENDERS.min(senders.len()));
+        let (from, source) = (from.copied().cloned().collect(), held_by(node, spec, arrays));
+        let call = local.peers.send(node, GetRates { from, bytes, source }, None);
+        tests.push(timeout(4 * timeouts::RATE_TEST, call));
     }
     let found = Vec::from_iter(join_all(tests).await.into_iter().flatten().flatten());
     tracing::info!(?found, "timed the disks and links");
@@ -41,5 +47,12 @@ pub async fn rates(local: &LocalNode, nodes: &[Peer], source: u64) -> Option<Rat
         disk: median(|it| it.disk),
         link: median(|it| it.link),
         cores: median(|it| it.cores),
+        is_cached: found.iter().all(|it| it.is_cached),
     })
+}
+
+/// Two of the shards that a stage reads on a node.
+fn held_by(node: &Peer, spec: &Spec, arrays: &Arrays) -> Vec<ShardId> {
+    let held = spec.placement.shards().filter(|&it| arrays.bytes_on(spec, it, node.id) > 0);
+    held.take(2).flat_map(|index| spec.reads.values().map(move |it| it.shard(index))).collect()
 }

@@ -26,7 +26,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// One voter's part in that, for one shard.
 pub struct Lockstep {
     pub holder: Peer,
-    /// The holder, and then the keepers.
+    /// The holder, and then the keepers that take from it.
     pub(super) voters: Vec<NodeId>,
     /// At the holder's disk, or at a keeper's link.
     pace: Arc<Pace>,
@@ -54,6 +54,11 @@ impl Lockstep {
             next: Semaphore::new(lanes),
             laggards: watch::Sender::default(),
         }
+    }
+
+    /// Whether a node shares its reading with any other.
+    pub fn has_company_for(&self, node: NodeId) -> bool {
+        self.voters.len() > 1 && self.voters.contains(&node)
     }
 
     pub(super) fn pace(&self) -> Arc<Pace> {

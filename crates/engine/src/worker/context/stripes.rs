@@ -6,7 +6,7 @@ use halocline_core::{NodeId, Placement, Result};
 
 use crate::{
     local::LocalNode,
-    source::{Lane, Lockstep, Pace, Turns},
+    source::{Lane, Lockstep, Pace, Supply, Turns, Voters},
     wire::StripePlan,
 };
 
@@ -41,7 +41,8 @@ impl Stripes {
                     continue;
                 };
                 let pace = Pace::new(turns, bytes);
-                let lockstep = holder.map(|it| Lockstep::new(it, plan.keepers(), plan.lanes, pace));
+                let lockstep =
+                    holder.map(|it| Lockstep::new(it, &plan.takers(place), plan.lanes, pace));
                 stripes.locksteps.extend(lockstep.map(|it| (index, it.into())));
             }
         }
@@ -78,7 +79,15 @@ impl Stripes {
         self.lockstep(shard).filter(|it| it.holder.id == self.me).map(AsRef::as_ref)
     }
 
-    pub fn lockstep(&self, shard: u32) -> Option<&Arc<Lockstep>> {
+    /// Those with whom this node reads a shard's source for its output. None unless it has a place.
+    pub fn voters(&self, shard: u32, supply: &Arc<Supply>) -> Option<Voters> {
+        Some(match self.lockstep(shard)? {
+            lockstep if lockstep.has_company_for(self.me) => Voters::in_step(supply, lockstep),
+            _ => Voters::new(supply, Vec::new()),
+        })
+    }
+
+    fn lockstep(&self, shard: u32) -> Option<&Arc<Lockstep>> {
         self.locksteps.get(&shard)
     }
 }

@@ -18,7 +18,7 @@ use crate::{
     Phase,
     local::{Producer, Reservation, Row},
     replicator::Copy,
-    source::{Lane, Voters},
+    source::Lane,
     worker::{
         balance::PendingTerm,
         context::{Context, Made, Origin},
@@ -181,9 +181,8 @@ impl FormulaMaker {
         scans: &[usize],
     ) -> Result<(Output, Vec<PromisedTotal>)> {
         let Context { local, plan, stripes, supply, .. } = &*self.context;
-        let lockstep = stripes.lockstep(plan.layout().shard_of(opened.inputs.brick()));
-        if let (Some(lockstep), Purpose::Output(_)) = (lockstep, &purpose) {
-            let voters = Voters::in_step(supply, lockstep);
+        let voters = stripes.voters(plan.layout().shard_of(opened.inputs.brick()), supply);
+        if let (Some(voters), Purpose::Output(_)) = (voters, &purpose) {
             opened.bricks.values_mut().for_each(|brick| brick.read_with(voters.clone()));
         }
         let mut totals = ScanTotals::of(&opened.inputs);
