@@ -4,12 +4,12 @@
 //! waits, its peer is pinged. The peer is *silent* from the first ping that goes unanswered until
 //! anything is heard from it.
 //!
-//! Hedges and substitutes get round one slow node, but when all are slow they only add load. So
-//! every timeout is scaled by how long several different peers have just taken over a ping.
+//! Hedges and substitutes get round a few slow nodes, but when all are slow they only add load. So
+//! every timeout is scaled by how long many different peers have just taken over a ping.
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    ops::Range,
+    ops::{Range, RangeInclusive},
     time::Duration,
 };
 
@@ -18,10 +18,11 @@ use tokio::time::Instant;
 
 use crate::timeouts;
 
-/// This many peers can be slow or silent through faults of their own. More means overload.
-const LONE_FAULTS: usize = 3;
-/// The peers whose last round trips are remembered.
-const ROUND_TRIPS_KEPT: usize = 16;
+/// One in so many of the peers that this node knows can be slow or silent through faults of their
+/// own, within these bounds. More means overload. Without the upper bound, a node that knows
+/// hundreds might never wait for enough of them at once to notice that.
+const ONE_FAULT_IN: usize = 4;
+const LONE_FAULTS: RangeInclusive<usize> = 3..=12;
 /// The longest round trip that the plain timeouts allow for.
 const PROMPT: Duration = Duration::from_millis(100);
 const MOST_SCALE: u32 = 16;
@@ -35,7 +36,7 @@ const HEDGES_SAVED: u32 = 8;
 #[derive(Default)]
 pub struct PeerHealth {
     contacts: BTreeMap<NodeId, Contact>,
-    /// The newest first.
+    /// The last of each of the peers that have most lately answered a ping, the newest first.
     round_trips: VecDeque<RoundTrip>,
     /// When it will have earned back all the hedges that it has spent.
     hedges_repaid: Option<Instant>,
@@ -79,13 +80,17 @@ impl PeerHealth {
         self.contacts.get(&peer).copied().unwrap_or_default()
     }
 
+    fn lone_faults(&self) -> usize {
+        (self.contacts.len() / ONE_FAULT_IN).clamp(*LONE_FAULTS.start(), *LONE_FAULTS.end())
+    }
+
     /// What a timeout should be at present.
     pub fn scale(&self, plain: Duration) -> Duration {
         let now = Instant::now();
         let slow = self.round_trips.iter().filter(|trip| trip.took > PROMPT && trip.expires > now);
         let mut slow: Vec<_> = slow.map(|trip| trip.took).collect();
         slow.sort_unstable();
-        match slow.iter().nth_back(LONE_FAULTS) {
+        match slow.iter().nth_back(self.lone_faults()) {
             Some(took) => plain.mul_f64(took.div_duration_f64(PROMPT)),
             None => plain,
         }
@@ -150,7 +155,7 @@ impl PeerHealth {
     pub fn are_many_silent(&self) -> bool {
         let lately = JUST_SILENT.start..self.scale(JUST_SILENT.end);
         let silences = self.contacts.values().filter_map(|contact| contact.silent_since);
-        silences.filter(|since| lately.contains(&since.elapsed())).count() > LONE_FAULTS
+        silences.filter(|since| lately.contains(&since.elapsed())).count() > self.lone_faults()
     }
 
     /// Starts a ping if one is due. The peer counts as silent until it is next heard.
@@ -182,7 +187,7 @@ impl PeerHealth {
     fn note_round_trip(&mut self, peer: NodeId, took: Duration) {
         let took = took.min(MOST_SCALE * PROMPT);
         self.round_trips.retain(|trip| trip.peer != peer);
-        self.round_trips.truncate(ROUND_TRIPS_KEPT - 1);
+        self.round_trips.truncate(ONE_FAULT_IN * (self.lone_faults() + 1) - 1);
         let expires = Instant::now() + ROUND_TRIP_LIFE * took;
         self.round_trips.push_front(RoundTrip { peer, took, expires });
     }
@@ -212,6 +217,20 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_few_slow_peers_stretch_nothing() {
         assert_eq!(after((0..100).map(|ping| (ping % 3, SECOND))).scale(SECOND), SECOND);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_dozen_troubled_peers_among_hundreds_switch_nothing_off() {
+        for (troubled, is_overload) in [(4, false), (12, false), (13, true)] {
+            let mut health = PeerHealth::default();
+            (0..300).for_each(|peer| health.note_heard(NodeId(peer)));
+            (0..troubled).for_each(|peer| health.note_round_trip(NodeId(peer), SECOND));
+            assert_eq!(health.scale(SECOND) > SECOND, is_overload);
+            tokio::time::sleep(ROUND_TRIP_LIFE * SECOND).await;
+            (0..troubled).for_each(|peer| _ = health.begin_ping(NodeId(peer)));
+            tokio::time::sleep(JUST_SILENT.start).await;
+            assert_eq!(health.are_many_silent(), is_overload);
+        }
     }
 
     #[tokio::test(start_paused = true)]
@@ -247,7 +266,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn many_peers_that_fall_silent_together_mean_overload_for_a_while() {
         let mut health = PeerHealth::default();
-        for peer in 0..=LONE_FAULTS as u64 {
+        for peer in 0..=*LONE_FAULTS.start() as u64 {
             assert!(!health.are_many_silent());
             health.begin_ping(NodeId(peer));
             tokio::time::sleep(JUST_SILENT.start).await;
