@@ -36,7 +36,7 @@ pub struct Client<'a> {
     pub cluster: &'a Cluster,
     pub(crate) ledger: RefCell<Ledger>,
     rng: RefCell<Rng>,
-    always_reuses: Cell<bool>,
+    reuses: Cell<Option<bool>>,
     /// The node that gets every request, if they are not to go to random ones.
     pub entry: Cell<Option<usize>>,
     /// The protection that its jobs ask for.
@@ -53,7 +53,7 @@ impl<'a> Client<'a> {
             ledger: RefCell::default(),
             rng: RefCell::new(rng),
             draw: draw::plan,
-            always_reuses: Cell::new(false),
+            reuses: Cell::new(None),
             entry: Cell::new(None),
             protect: Cell::new(Protect::Auto),
         }
@@ -66,7 +66,12 @@ impl<'a> Client<'a> {
 
     /// From now on every job may reuse earlier work. Otherwise one in four may not.
     pub fn always_reuse(&self) {
-        self.always_reuses.set(true);
+        self.reuses.set(Some(true));
+    }
+
+    /// From now on no job may.
+    pub fn never_reuse(&self) {
+        self.reuses.set(Some(false));
     }
 
     /// Asks one random node, once.
@@ -105,7 +110,7 @@ impl<'a> Client<'a> {
         let id = self.ledger.borrow_mut().request(expected, is_archive);
         let (reuse, repeats) = {
             let mut rng = self.rng.borrow_mut();
-            (rng.u8(..4) > 0 || self.always_reuses.get(), rng.u8(..8) == 0)
+            (self.reuses.get().unwrap_or(rng.u8(..4) > 0), rng.u8(..8) == 0)
         };
         let request = Request {
             body: None,

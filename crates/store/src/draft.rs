@@ -8,6 +8,7 @@ use futures::{FutureExt, future::BoxFuture};
 use halocline_core::{Counter, DType, Digest, Packing, Result, ShardId, TILE_CELLS, Tiling};
 use halocline_kernels::tile;
 use halocline_platform::{Access, Account, Activity, Buffer, DIRECT_ALIGN, File};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Contents, Entry, Key, RimCutter, RimTerms, Store,
@@ -153,7 +154,7 @@ impl Drop for DraftFile {
 }
 
 /// The size of a brick's files.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Size {
     /// The bytes of all its files.
     pub stored: u64,

@@ -42,6 +42,11 @@ impl Store {
         self.note(shard, path, true);
     }
 
+    /// Notes a file's path that may or may not be durable.
+    pub(crate) fn note_old_name(&self, shard: ShardId, path: &str) {
+        self.note(shard, path, false);
+    }
+
     /// Gives a draft its name in a shard, in place of any file that has it.
     pub(crate) fn rename_draft(
         &self,

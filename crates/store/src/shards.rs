@@ -163,6 +163,15 @@ impl Store {
         self.open_brick(shard, entry, Access::Read, account)
     }
 
+    /// Fails unless a brick that an earlier process wrote still opens, with no known damage. That
+    /// process may never have synced its name, so the shard's seal must.
+    pub fn take_up(&self, shard: ShardId, entry: Entry, account: &Account) -> Result<()> {
+        self.check_has(shard, [&entry])?;
+        self.brick(shard, entry, account)?;
+        self.note_old_name(shard, &path(shard, entry));
+        self.check_has(shard, [&entry])
+    }
+
     /// Opens one of `count` bricks of about the same size that will be read in turn. If together they
     /// would fill half the machine's memory, they bypass the page cache, which could not keep them.
     pub fn brick_of_many(

@@ -4,7 +4,8 @@
 //! stamp | header | bytes | header | bytes | ...
 //! ```
 //!
-//! Totals can be recomputed, so these files are never synced, and any fault in one is just a miss.
+//! A job also lists its finished bricks there. All of that can be made again, so any fault in one of
+//! these files is just a miss.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -32,6 +33,8 @@ struct Index {
     records: BTreeMap<(Digest, JobId), Location>,
     /// Where each file's next record goes.
     ends: BTreeMap<JobId, u64>,
+    /// The files whose names have been synced.
+    durable: BTreeSet<JobId>,
 }
 
 /// The totals on this node's disk. Its methods block.
@@ -60,10 +63,14 @@ impl Totals {
         self.index.lock().records.range(jobs).next_back().map(|(&(_, job), _)| job)
     }
 
-    /// The newest total with this key.
-    pub fn get(&self, key: Digest) -> Option<Vec<u8>> {
-        let jobs = (key, JobId(0))..=(key, JobId(u64::MAX));
-        let (&(_, job), &location) = self.index.lock().records.range(jobs).next_back()?;
+    /// Whether a job has stored a total with this key. It does not block.
+    pub fn has(&self, job: JobId, key: Digest) -> bool {
+        self.index.lock().records.contains_key(&(key, job))
+    }
+
+    /// The total that a job has stored with this key.
+    pub fn get(&self, job: JobId, key: Digest) -> Option<Vec<u8>> {
+        let location = *self.index.lock().records.get(&(key, job))?;
         let mut bytes = vec![0; location.header.len as usize];
         self.disk.open(&path(job), Access::Read).ok()?.read_at(&mut bytes, location.offset).ok()?;
         (TotalHeader::of(key, &bytes) == location.header).then_some(bytes)
@@ -92,6 +99,15 @@ impl Totals {
         Ok(())
     }
 
+    /// Lets what a job has stored so far outlast a power cut.
+    pub fn sync(&self, job: JobId) -> Result<()> {
+        self.disk.open(&path(job), Access::Read)?.sync()?;
+        if self.index.lock().durable.insert(job) {
+            self.disk.sync_dir(ROOT)?;
+        }
+        Ok(())
+    }
+
     /// The jobs that have totals.
     pub fn jobs(&self) -> BTreeSet<JobId> {
         self.index.lock().ends.keys().copied().collect()
@@ -103,6 +119,7 @@ impl Totals {
         let unwanted: Vec<_> = index.ends.extract_if(.., |&job, _| !wanted(job)).collect();
         if !unwanted.is_empty() {
             index.records.retain(|&(_, job), _| wanted(job));
+            index.durable.retain(|&job| wanted(job));
         }
         drop(index);
         unwanted.into_iter().for_each(|(job, _)| discards.remove(&*self.disk, path(job)));

@@ -257,10 +257,10 @@ async fn totals_are_found_after_a_restart_and_a_damaged_one_is_a_miss() {
     machine.drive().flip_bit(&path, size - 1).unwrap();
 
     let totals = Totals::open(machine.boot().disk).unwrap();
-    let found = [1, 2, 3].map(|n| totals.get(Digest([n; 16])));
+    let found = [1, 2, 3].map(|n| totals.get(JobId(9), Digest([n; 16])));
     assert_eq!(found, [Some(vec![1; 100]), Some(vec![2; 100]), None]);
     totals.retain(&<_>::default(), |_| false);
-    assert_eq!((totals.get(Digest([1; 16])), machine.drive().files()), (None, vec![]));
+    assert_eq!((totals.get(JobId(9), Digest([1; 16])), machine.drive().files()), (None, vec![]));
 }
 
 /// A disk on which every file has as many names as it may.

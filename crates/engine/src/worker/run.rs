@@ -84,10 +84,13 @@ impl Run {
         &self.maker
     }
 
-    /// Takes over what a newer setup of the same run says about where shards are.
-    pub fn take_routes_of(&self, newer: &Setup) -> Result<()> {
-        self.context.routes.replace_with(postcard::from_bytes::<Spec>(&newer.spec)?.placement);
-        Ok(())
+    /// Takes over what a newer setup of the same run says about where shards are. False if that
+    /// doubts work which this run has trusted, so that it must begin again.
+    pub fn follow(&self, newer: &Setup) -> Result<bool> {
+        let Spec { placement, policy, .. } = postcard::from_bytes(&newer.spec)?;
+        self.context.routes.replace_with(placement);
+        let doubted = policy.cleared.get(&self.context.local.me().id);
+        Ok(doubted.is_none_or(|&job| self.maker.reuse().doubts(job)))
     }
 
     /// See [`Spec::finished`].
@@ -275,6 +278,7 @@ impl Run {
         let at_once = held.map_or(lanes, StripePlan::bricks_at_once);
         self.maker.order(&mut bricks, lanes);
         self.context.resources.line_up(shard.index, &bricks);
+        self.maker.take_up(shard, &bricks).await;
         let make = |brick| self.maker.make(shard, brick).boxed();
         let sealed = seal(&self.context, shard, bricks, at_once, make).await?;
         self.context.progress.note_vote(shard.index, sealed.outline());

@@ -55,10 +55,13 @@ impl Runs {
         }
     }
 
-    /// Takes a coordinator's setup. If the run is under way, that may know of newer replicas.
+    /// Takes a coordinator's setup. If the run is under way, that may know of newer replicas,
+    /// or that this node's folder has been on another machine.
     pub fn start(self: &Arc<Self>, id: RunId, setup: Setup) -> Result<Arc<Run>> {
-        if let Some(run) = self.get(id) {
-            run.take_routes_of(&setup)?;
+        if let Some(run) = self.get(id)
+            && !run.follow(&setup)?
+        {
+            self.stop(|other| *other == id);
         }
         let run = self.join(id, setup)?;
         if !run.is_set_up() {

@@ -21,6 +21,7 @@ mod queues;
 mod quorum;
 mod readings;
 mod repairs;
+mod restarts;
 mod retries;
 mod rims;
 mod rot;

@@ -99,7 +99,7 @@ async fn a_file_of_totals_is_as_released() {
     let mut written = vec![0; file.size().unwrap() as usize];
     file.read_at(&mut written, 0).unwrap();
     assert_eq!(written, bytes(TOTALS));
-    assert_eq!(Totals::open(disk).unwrap().get(digest(2)).unwrap(), b"second");
+    assert_eq!(Totals::open(disk).unwrap().get(JobId(9), digest(2)).unwrap(), b"second");
 }
 
 #[test]

@@ -9,6 +9,7 @@ use halocline_core::{BrickId, Error, ErrorKind, Region};
 use halocline_platform::{Activity, DiskLoad, DiskMeter, Lap, Stopwatch};
 use halocline_store::{Entry, Size, parity::Imprint};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::{
     sync::watch,
     time::{Instant, sleep_until, timeout},
@@ -22,7 +23,7 @@ use crate::{
 };
 
 /// A brick that this node has finished.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Made {
     pub entry: Entry,
     pub size: Size,
@@ -34,7 +35,7 @@ pub struct Made {
 }
 
 /// How much of a brick is earlier work.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Origin {
     /// None of it.
     New,

@@ -2,14 +2,14 @@
 //!
 //! The pass that makes a brick's output finds its total on the way. So a node that has enough columns
 //! to keep its cores busy makes each column's bricks in turn, and each brick hands its total to the
-//! next. That needs no summary and no message. If a brick is not computed here, the later bricks of
-//! its column ask the [tree](super::tree), which gives the same bits.
+//! next. That needs no summary and no message. A column that begins partway, as after a restart, gets the totals
+//! so far from the [tree](super::tree). After a brick that fails, each asks the tree for its carry. Both give the same bits.
 
 use std::{collections::BTreeMap, mem, sync::Arc};
 
 use bytes::Bytes;
-use futures::future::Shared;
-use halocline_core::{Action, BrickId, Digest};
+use futures::future::{Shared, try_join_all};
+use halocline_core::{Action, BrickId, Digest, Result};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -107,11 +107,16 @@ impl LocalCarries {
     }
 
     /// Waits for the totals of the brick before this one, and makes this one's carries from them.
-    /// None if that brick is not being computed here.
-    pub async fn turn(&self, brick: BrickId) -> Option<ColumnTurn<'_>> {
+    /// If that brick is not being computed here, it has a scan's totals `fetched`. None if they cannot be had.
+    pub async fn turn<Fetching: Future<Output = Result<Subtotals<Partial>>>>(
+        &self,
+        brick: BrickId,
+        fetched: impl Fn(usize) -> Fetching,
+    ) -> Option<ColumnTurn<'_>> {
         let (plan, time) = (&self.plan, self.plan.time_axis());
         let (next, handover) = oneshot::channel();
-        if plan.column(self.scans[0], brick).ok()?.dependants() > 0 {
+        let is_last = plan.column(self.scans[0], brick).ok()?.dependants() == 0;
+        if !is_last {
             self.handovers.lock().insert(brick, handover);
         }
         let mut turn = ColumnTurn { owner: self, brick, before: BTreeMap::new(), next: Some(next) };
@@ -124,8 +129,18 @@ impl LocalCarries {
         let mut position = plan.layout().position(brick);
         position[time] = if self.reverse { position[time] + 1 } else { position[time] - 1 };
         let previous = plan.layout().brick_at(&position);
-        let handover = self.handovers.lock().remove(&previous)?;
-        let Handover { mut before, own } = handover.await.ok()?;
+        let handover = self.handovers.lock().remove(&previous);
+        let Handover { mut before, own } = match handover {
+            Some(handover) => handover.await.ok()?,
+            None if is_last => return None,
+            None => {
+                let totals = try_join_all(self.scans.iter().copied().map(fetched)).await.ok()?;
+                Handover {
+                    before: self.scans.iter().copied().zip(totals).collect(),
+                    own: Vec::new(),
+                }
+            }
+        };
         for PromisedTotal { operator, lanes, .. } in own {
             let total = partials::with_proof(operator, previous, Partial::of(lanes.await.ok()?));
             before.entry(operator).or_default().add_leaf(position[time], total);

@@ -281,8 +281,14 @@ impl Exchange {
     }
 
     /// Waits for the brick before this one in its column, if this node makes its own carries.
-    pub async fn column_turn(&self, brick: BrickId) -> Option<ColumnTurn<'_>> {
-        self.local_carries.as_ref()?.turn(brick).await
+    pub async fn column_turn<'a>(self: &'a Arc<Self>, brick: BrickId) -> Option<ColumnTurn<'a>> {
+        let fetch = |scan| {
+            Box::pin(async move {
+                self.ensure_not_lost(brick, &[self.plan.root()]).await?;
+                ScanOperator::new(self, scan).totals_before(brick).await
+            })
+        };
+        self.local_carries.as_ref()?.turn(brick, fetch).await
     }
 
     /// Passes the totals that a brick's pass is about to find to the next brick in its column, and

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use futures::{
-    FutureExt,
-    future::{OptionFuture, join},
+    FutureExt, TryFutureExt,
+    future::{OptionFuture, join, try_join_all},
 };
 use halocline_core::{Action, BrickId, Counter, Digest, Result, error};
 use halocline_pass::Goal;
@@ -12,6 +12,7 @@ use halocline_pass::Goal;
 use super::{
     Exchange, HaloFetch, PromisedTotal, Purpose, partials,
     summaries::{pass_bytes, summarise},
+    terms::{self, Subtotals},
     tree::{Asker, ColumnTree},
 };
 use crate::{
@@ -61,6 +62,19 @@ impl<'a> ScanOperator<'a> {
         let is_first = carry.is_none() && seed.is_none();
         let is_isolated = self.axis != plan.time_axis() && is_first && dependants == 0;
         Ok(Carry { carry, seed, dependants, is_isolated })
+    }
+
+    /// The totals that a brick's carry joins, from the tree.
+    pub async fn totals_before(&self, brick: BrickId) -> Result<Subtotals<Partial>> {
+        let column = self.exchange.plan.column(self.operator, brick)?;
+        let tree = Tree { operator: self.operator, column: column.id(), portion: Portion::All };
+        let tree = ColumnTree::new(self.exchange, tree)?;
+        let ask = |subtree| {
+            let asking = tree.ask(terms::total(&column, subtree), Asker::Inputs);
+            asking.map_ok(move |total| (subtree, total))
+        };
+        let subtrees = terms::subtrees_before(&column, column.leaf());
+        Ok(try_join_all(subtrees.into_iter().map(ask)).await?.into_iter().collect())
     }
 
     /// Fetches the lanes of a carry that came as an outline. The brick's key was made from that.
@@ -124,7 +138,7 @@ impl<'a> ScanOperator<'a> {
             }
         };
         let total = match role {
-            Role::Author => totals.make_once(brick, key, making).await?,
+            Role::Author => totals.get_or_make(key, making).await?,
             Role::Witness => making.await?,
         };
         let total = Partial { rounds, ..total };

@@ -3,7 +3,7 @@
 //! Floating-point sums depend on that order. The [tree](super::tree) follows [`operands`], and
 //! [local carries](super::local_carries) follow [`Subtotals`], so the two must agree.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, iter::successors};
 
 use halocline_core::{Column, Subtree};
 
@@ -66,9 +66,21 @@ pub fn simplified(column: &Column, mut term: Term) -> Term {
     term
 }
 
+/// The fewest subtrees that together are all of a column before one.
+pub fn subtrees_before(column: &Column, subtree: Subtree) -> Vec<Subtree> {
+    let ancestors = successors(Some(subtree), |&it| column.carry_terms(it)[0]);
+    ancestors.filter_map(|it| column.carry_terms(it)[1]).collect()
+}
+
 /// The totals of subtrees that together are all of a column so far.
 #[derive(Default)]
 pub struct Subtotals<T>(BTreeMap<Subtree, T>);
+
+impl<T> FromIterator<(Subtree, T)> for Subtotals<T> {
+    fn from_iter<I: IntoIterator<Item = (Subtree, T)>>(totals: I) -> Self {
+        Self(totals.into_iter().collect())
+    }
+}
 
 impl<T: Clone> Subtotals<T> {
     pub fn add_leaf(&mut self, index: u64, total: T) {
@@ -152,6 +164,12 @@ mod tests {
                 let brick = if reverse { bricks - 1 - step } else { step };
                 let column = plan.column(1, BrickId(brick)).unwrap();
                 let by_tree = (step > 0).then(|| spell(&column, Term::Carry(column.leaf())));
+                // One that begins partway must go on in the same way.
+                if step == bricks / 2 && bricks % 3 > 0 {
+                    let fetch = |subtree| (subtree, spell(&column, total(&column, subtree)));
+                    subtotals =
+                        subtrees_before(&column, column.leaf()).into_iter().map(fetch).collect();
+                }
                 assert_eq!(subtotals.carry(&column, column.leaf(), &join), by_tree);
                 assert!(subtotals.0.len() <= 5, "one total is kept for each level");
                 subtotals.add_leaf(brick, brick.to_string());

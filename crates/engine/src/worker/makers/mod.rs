@@ -12,6 +12,7 @@ mod write;
 
 use std::sync::Arc;
 
+use futures::{StreamExt, stream};
 use halocline_catalog::charge_for;
 use halocline_core::{BrickId, Digest, Op, Result, ShardId, Stripe, error};
 
@@ -35,6 +36,9 @@ use crate::{
     vault::Vault,
     wire::{Loan, Spec, Subject},
 };
+
+/// The bricks of one shard that are opened at a time after a restart.
+const TAKEN_AT_ONCE: usize = 4;
 
 /// The parts of the node that makers are built from. All runs share them.
 pub struct Services {
@@ -66,18 +70,10 @@ enum Kind {
 impl Maker {
     pub fn new(services: &Services, context: Arc<Context>, spec: Spec) -> Result<Self> {
         let (local, account) = (&services.local, context.resources.exchange_account().clone());
-        let doubted_until = spec.policy.cleared.get(&local.me().id).copied();
+        let reuse = Arc::new(Reuse::new(context.clone(), services.key_locks.clone(), &spec));
         let (catalog, peers) = (local.catalog.clone(), local.peers.clone());
         let crosscheck =
             CrossCheck::new(context.id, context.clone(), spec.policy, catalog, peers, account);
-        // A node that has miscalculated may have stored wrong work.
-        let may_reuse = spec.reuse && !crosscheck.is_suspect();
-        let reuse = Arc::new(Reuse::new(
-            context.clone(),
-            services.key_locks.clone(),
-            may_reuse,
-            doubted_until,
-        ));
 
         let (shared, own) = (context.clone(), reuse.clone());
         let kind = match spec.stage.op {
@@ -136,10 +132,34 @@ impl Maker {
         if let Some(made) = self.context.progress.made(brick, is_there) {
             return Ok(made);
         }
+        let made = self.make_anew(shard, brick).await?;
+        let has_imprint = self.context.stripes.of(shard.index).is_some();
+        self.reuse.logbook.note(shard, made.entry, &(&made, has_imprint));
+        self.count(shard, &made);
+        Ok(made)
+    }
+
+    /// Takes up those of a shard's bricks that this node made before it restarted. It must come before
+    /// any of them is [made](Self::make), since carries depend on the order in which those start.
+    pub async fn take_up(&self, shard: ShardId, bricks: &[BrickId]) {
         let Context { progress, routes, stripes, .. } = &*self.context;
         let is_replica = routes.is_stored_here(shard.index);
         progress.note_written(shard.index, |written| written.is_replica = is_replica);
-        let made = self.make_anew(shard, brick).await?;
+        let take_up = |&brick| self.reuse.logbook.take_up::<(Made, bool)>(shard, brick);
+        let mut taking = stream::iter(bricks).map(take_up).buffered(TAKEN_AT_ONCE).boxed();
+        while let Some(found) = taking.next().await {
+            match (found, stripes.of(shard.index)) {
+                (Some((made, true)), Some(_)) => self.count(shard, &made),
+                (Some((made, _)), None) => {
+                    self.count(shard, &Made { imprint: <_>::default(), ..made })
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn count(&self, shard: ShardId, made: &Made) {
+        let Context { progress, stripes, .. } = &*self.context;
         let charge = |bytes| {
             stripes.of(shard.index).map_or(bytes, |plan| {
                 let members = plan.stripe.members.len() as u64;
@@ -151,8 +171,7 @@ impl Maker {
             written.bytes += charge(made.size.stored - made.size.shared);
             written.linked += charge(made.size.shared);
         });
-        self.context.progress.note_made(brick, made.clone());
-        Ok(made)
+        progress.note_made(made.entry.key.brick, made.clone());
     }
 
     async fn make_anew(&self, shard: ShardId, brick: BrickId) -> Result<Made> {

@@ -1,5 +1,7 @@
-//! Finding earlier work on this node's disk. If a run may not reuse any, nothing here finds any.
+//! Finding earlier work on this node's disk. A run that may reuse none still finds its own job's
+//! totals, and the bricks in its [`Logbook`].
 
+mod logbook;
 mod totals;
 
 use std::sync::Arc;
@@ -7,11 +9,12 @@ use std::sync::Arc;
 use halocline_core::{BrickId, Digest, JobId, ShardId};
 use halocline_store::{Entry, Key, Size, parity::Attestation};
 
-pub use self::totals::StoredTotals;
+pub use self::{logbook::Logbook, totals::StoredTotals};
 use super::context::{Context, Made, Origin, StoredBrick};
 use crate::{
     local::{KeyLock, KeyLocks, WrittenRow},
     source::{OpenBrick, Source},
+    wire::Spec,
 };
 
 /// A brick that has its name in a shard of the output.
@@ -31,20 +34,25 @@ impl Placed {
 pub struct Reuse {
     context: Arc<Context>,
     locks: Arc<KeyLocks>,
-    /// False if the run is to ignore earlier work.
+    /// False if the run is to ignore other jobs' work.
     is_allowed: bool,
     /// The last job whose work here may be a suspect's, or another machine's.
     doubted_until: Option<JobId>,
+    /// Whether it may go on from what this node has stored for its own job.
+    trusts_own: bool,
+    pub logbook: Arc<Logbook>,
 }
 
 impl Reuse {
-    pub fn new(
-        context: Arc<Context>,
-        locks: Arc<KeyLocks>,
-        is_allowed: bool,
-        doubted_until: Option<JobId>,
-    ) -> Self {
-        Self { context, locks, is_allowed, doubted_until }
+    pub fn new(context: Arc<Context>, locks: Arc<KeyLocks>, spec: &Spec) -> Self {
+        let me = context.local.me().id;
+        let doubted_until = spec.policy.cleared.get(&me).copied();
+        // A node that has miscalculated may have stored wrong work.
+        let is_sound = !spec.policy.suspects.contains_key(&me);
+        let trusts_own = is_sound && doubted_until < Some(context.id.stage.job);
+        let logbook = Logbook::new(context.clone(), trusts_own);
+        let is_allowed = spec.reuse && is_sound;
+        Self { context, locks, is_allowed, doubted_until, trusts_own, logbook }
     }
 
     /// Whether the run may reuse what this node made for a job.

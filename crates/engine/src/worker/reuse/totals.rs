@@ -1,11 +1,10 @@
 //! Bricks' totals and scans' checkpoints on this node's disk, which spare later jobs a pass.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use halocline_core::{BrickId, Counter, DType, Digest, Result};
+use halocline_core::{Counter, DType, Digest, JobId, Result};
 use halocline_store::{decode_total, encode_total};
-use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::Reuse;
@@ -23,34 +22,11 @@ const MOST_STORED_BYTES: usize = 4 << 20;
 #[derive(Clone)]
 pub struct StoredTotals {
     reuse: Arc<Reuse>,
-    /// In a run that may reuse nothing, the hash of each total that it has made, by brick and key.
-    own: Arc<Mutex<BTreeMap<(BrickId, Digest), Digest>>>,
 }
 
 impl StoredTotals {
     pub fn new(reuse: Arc<Reuse>) -> Self {
-        Self { reuse, own: Arc::default() }
-    }
-
-    /// As [`Self::get_or_make`], but a run that may reuse nothing still reads back a total that it
-    /// made itself. A node that lags may ask for one long after the memo has dropped it.
-    pub async fn make_once(
-        &self,
-        brick: BrickId,
-        key: Digest,
-        make: impl Future<Output = Result<Partial>>,
-    ) -> Result<Partial> {
-        let made = self.own.lock().get(&(brick, key)).copied();
-        if let Some(hash) = made
-            && let Some(total) = self.load(key).await.filter(|it| it.hash == hash)
-        {
-            return Ok(total);
-        }
-        let total = self.get_or_make(key, make).await?;
-        if !self.reuse.is_allowed {
-            self.own.lock().insert((brick, key), total.hash);
-        }
-        Ok(total)
+        Self { reuse }
     }
 
     /// The stored total with this key, or else the one that `make` gives. Either is stored for this
@@ -70,29 +46,34 @@ impl StoredTotals {
         Ok(total)
     }
 
-    /// Reads a total, and counts it as reused in the job's stats.
+    /// Reads a total, and counts it as reused in the job's stats unless the job has stored it.
     pub async fn reuse(&self, key: Digest) -> Option<Partial> {
+        let Context { id, resources, .. } = &*self.reuse.context;
+        let is_earlier = self.keeper(key) != Some(id.stage.job);
         let total = self.read(key).await?;
-        self.reuse.context.resources.exchange_account().add(Counter::TotalsReused, 1);
+        resources.exchange_account().add(Counter::TotalsReused, is_earlier.into());
         Some(total)
+    }
+
+    /// The job whose total with this key the run may read. Its own counts even if it may reuse
+    /// nothing, since a node that lags or has restarted asks long after the memo has dropped one.
+    fn keeper(&self, key: Digest) -> Option<JobId> {
+        let Context { local, id, .. } = &*self.reuse.context;
+        if self.reuse.trusts_own && local.totals.has(id.stage.job, key) {
+            return Some(id.stage.job);
+        }
+        local.totals.latest_job(key).filter(|&job| self.reuse.trusts(job))
     }
 
     /// Whether [`read`](Self::read) is likely to find this key. It does no I/O.
     pub fn has(&self, key: Digest) -> bool {
-        self.reuse.context.local.totals.latest_job(key).is_some_and(|job| self.reuse.trusts(job))
+        self.keeper(key).is_some()
     }
 
     pub async fn read(&self, key: Digest) -> Option<Partial> {
-        if !self.has(key) {
-            return None;
-        }
-        self.load(key).await
-    }
-
-    async fn load(&self, key: Digest) -> Option<Partial> {
-        let local = self.reuse.context.local.clone();
+        let (job, local) = (self.keeper(key)?, self.reuse.context.local.clone());
         let read = move || {
-            let [packed] = decode_total(&local.totals.get(key)?)?.try_into().ok()?;
+            let [packed] = decode_total(&local.totals.get(job, key)?)?.try_into().ok()?;
             let (dtype, packed): (DType, PackedPartial) = postcard::from_bytes(&packed).ok()?;
             packed.unpack(dtype).ok()
         };

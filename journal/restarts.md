@@ -1,0 +1,45 @@
+# Going on after a restart in mid-job
+
+**Problem.** A restarted node began its shards again. With `--no-reuse` it computed every brick twice. Otherwise it found them by their keys, which took each one's carries and halos, and read each in full before linking it to itself.
+Where voters share their reading, a brick costs a third of a reading and one writing, so that saved little. A rolling restart made a job three to four times as long.
+
+## Options
+
+| Option | Judgement |
+|---|---|
+| Let a run reuse its own job's bricks by key, unread | The key and the term of the balance need the carries, so every finished brick asks the tree, or its neighbours for their boundaries. It serves only formulas |
+| Take the term of the balance from the totals' hashes in the bricks' indexes | Unsafe. If all three voters had used one wrong total and then restarted, the balance would hold |
+| Store the term in the brick's index | A new format, and a linked brick would have an earlier job's term |
+| **List the finished bricks in the job's file of totals** | It is what a run already remembers for a second try at a shard, so it serves every kind of stage, and rows of parity. That file is already checked by hashes, and deleted with the job's work |
+
+## Why a listed brick may count
+
+| Danger | What meets it |
+|---|---|
+| Torn bytes after a power cut | A brick is named only once it is synced, and listed only once it is named. Its index is read and checked when it is taken up |
+| A name that was never synced | The shard's seal syncs it, and withdraws it if that fails |
+| A torn or lost page | It fails its hash, and its bricks are made again |
+| A copy that passes for a vote | Copies are not listed |
+| Other inputs | A page's key has the run, the epoch, the grid and the release |
+| A folder from another machine, or a node that miscalculated | The catalog doubts that node's work, and it then reads no page. A page's key has the node's address too |
+| Rot since it was written | The same as for a node that has not restarted: the scrub finds it |
+
+**Reading this showed a gap in reuse.** The catalog raises each running job's fence when it lets a moved folder in. But the old coordinator could start the run there first, with the old doubts, and its successor then counted that run's votes.
+A run now begins again if a newer setup doubts more than its own did. This was found by reading, and has no test of its own.
+
+A page is synced, but the bricks' folders are not, since that could double the syncs. On ext4 and XFS a file's sync should make earlier names durable too. Elsewhere a power cut may cost the unsealed shards, as it did before.
+
+## Carries
+
+A column's bricks hand their totals on, so one that began partway asked the tree for every further carry. Its first brick now fetches the few totals that its carry joins, and the column goes on locally.
+Other nodes have those totals on their disks. A job without reuse used to ignore them, and now reads its own.
+
+## Figures
+
+In the simulator, two of seven nodes restart after 99 of their 144 bricks, in a job whose disks need 14.4 s.
+
+| | Bricks made twice | Seconds |
+|---|---|---|
+| A cumsum whose finished bricks are not found | 83 | 23.3 |
+| A cumsum | 2 | 15.2 |
+| A smoothing | 1 | 15.1 |
