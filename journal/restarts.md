@@ -24,8 +24,7 @@ Where voters share their reading, a brick costs a third of a reading and one wri
 | A folder from another machine, or a node that miscalculated | The catalog doubts that node's work, and it then reads no page. A page's key has the node's address too |
 | Rot since it was written | The same as for a node that has not restarted: the scrub finds it |
 
-**Reading this showed a gap in reuse.** The catalog raises each running job's fence when it lets a moved folder in. But the old coordinator could start the run there first, with the old doubts, and its successor then counted that run's votes.
-A run now begins again if a newer setup doubts more than its own did. This was found by reading, and has no test of its own.
+That doubt used to reach a node only through the job's coordinator, [which could be too late](bugs/disk-moved-in-mid-job.md).
 
 A page is synced, but the bricks' folders are not, since that could double the syncs. On ext4 and XFS a file's sync should make earlier names durable too. Elsewhere a power cut may cost the unsealed shards, as it did before.
 

@@ -170,8 +170,9 @@ pub fn manifest(bytes: &[u8]) -> bool {
     let name = String::from_utf8_lossy(bytes).replace('/', "");
     let [manifest, brick] = [format!("{FOLDER}/page-{hash}"), format!("{FOLDER}/0{name}")];
     with_files(&[(&manifest, bytes), ("totals/1", bytes), (&brick, &[])], async |store, machine| {
-        let total =
-            Totals::open(machine.drive().mount()).ok().and_then(|it| it.get(Digest([2; 16])));
+        let total = Totals::open(machine.drive().mount())
+            .ok()
+            .and_then(|it| it.get(JobId(1), Digest([2; 16])));
         assert!(
             total.as_ref().is_none_or(|total| *total == [2; 9]),
             "damage was taken for a total"

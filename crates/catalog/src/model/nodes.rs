@@ -61,6 +61,8 @@ pub struct Directives {
     pub sets_clock: u64,
     /// Whether the catalog has been recovered, and has yet to hear which shards this node has.
     pub owes_inventory: bool,
+    /// The last job whose work in its folder may be a suspect's, or another machine's.
+    pub doubted_until: Option<JobId>,
 }
 
 /// What a node wants to know of its [`Holdings`].

@@ -342,9 +342,17 @@ impl State {
         let holder = Some(Holder { node, incarnation });
         let held = self.running.iter().filter(|(_, job)| job.holder == holder);
         let jobs = held.map(|(id, _)| (*id, self.jobs[id].fence)).collect();
-        let owes_inventory = self.owes_inventory(node);
+        let (owes_inventory, doubted_until) = (self.owes_inventory(node), self.doubted_until(node));
         let (holdings_clock, node) = (self.holdings_clock, &self.nodes[&node]);
         let (sets_clock, discards) = (node.sets_clock, node.discards.count);
-        Some(Directives { incarnation, jobs, holdings_clock, discards, sets_clock, owes_inventory })
+        Some(Directives {
+            incarnation,
+            jobs,
+            holdings_clock,
+            discards,
+            sets_clock,
+            owes_inventory,
+            doubted_until,
+        })
     }
 }

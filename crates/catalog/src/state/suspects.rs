@@ -141,6 +141,10 @@ impl State {
         }
     }
 
+    pub(super) fn doubted_until(&self, id: NodeId) -> Option<JobId> {
+        self.suspects.cleared.get(&id).copied()
+    }
+
     fn doubt_work_so_far(&mut self, id: NodeId) {
         self.suspects.cleared.retain(|node, _| self.nodes.contains_key(node));
         self.suspects.cleared.insert(id, JobId(self.last_job));

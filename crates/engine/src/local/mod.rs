@@ -20,7 +20,7 @@ use std::{ops::Deref, sync::Arc};
 pub use bricks::{Form, PRODUCER_BYTES, PollReady, Producer, STEP_TILES, TileByTile};
 pub use budget::{Budget, Reservation, join_reply};
 use halocline_catalog::Catalog;
-use halocline_core::{Digest, ErrorKind, Peer, Placement, ReplicaSet, Result, error};
+use halocline_core::{Digest, ErrorKind, JobId, Peer, Placement, ReplicaSet, Result, error};
 use halocline_platform::{Account, Platform, Share, Workers};
 use halocline_store::{Store, Totals};
 pub use line::Line;
@@ -99,6 +99,12 @@ impl LocalNode {
     /// The nodes that store a shard.
     pub fn replicas(&self, placement: &Placement, shard: u32) -> ReplicaSet {
         placement.replica_set(shard, self.catalog.copies())
+    }
+
+    /// Whether a job's work in this node's folder may be a suspect's, or another machine's. The node
+    /// hears that with its incarnation, and so before any coordinator that has not can use it.
+    pub fn doubts_work_of(&self, job: JobId) -> bool {
+        self.catalog.directives().borrow().as_ref().is_none_or(|it| Some(job) <= it.doubted_until)
     }
 
     /// What this node's receipts cite. It gives none until the catalog knows of its restart.

@@ -84,13 +84,10 @@ impl Run {
         &self.maker
     }
 
-    /// Takes over what a newer setup of the same run says about where shards are. False if that
-    /// doubts work which this run has trusted, so that it must begin again.
-    pub fn follow(&self, newer: &Setup) -> Result<bool> {
-        let Spec { placement, policy, .. } = postcard::from_bytes(&newer.spec)?;
-        self.context.routes.replace_with(placement);
-        let doubted = policy.cleared.get(&self.context.local.me().id);
-        Ok(doubted.is_none_or(|&job| self.maker.reuse().doubts(job)))
+    /// Takes over what a newer setup of the same run says about where shards are.
+    pub fn take_routes_of(&self, newer: &Setup) -> Result<()> {
+        self.context.routes.replace_with(postcard::from_bytes::<Spec>(&newer.spec)?.placement);
+        Ok(())
     }
 
     /// See [`Spec::finished`].

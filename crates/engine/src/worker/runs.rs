@@ -55,13 +55,10 @@ impl Runs {
         }
     }
 
-    /// Takes a coordinator's setup. If the run is under way, that may know of newer replicas,
-    /// or that this node's folder has been on another machine.
+    /// Takes a coordinator's setup. If the run is under way, that may know of newer replicas.
     pub fn start(self: &Arc<Self>, id: RunId, setup: Setup) -> Result<Arc<Run>> {
-        if let Some(run) = self.get(id)
-            && !run.follow(&setup)?
-        {
-            self.stop(|other| *other == id);
+        if let Some(run) = self.get(id) {
+            run.take_routes_of(&setup)?;
         }
         let run = self.join(id, setup)?;
         if !run.is_set_up() {

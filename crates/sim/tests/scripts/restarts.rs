@@ -44,7 +44,11 @@ struct Outcome {
 }
 
 /// `harm` is given two nodes that have no other office, and leaves them down.
-fn restart(steps: &Value, harm: impl AsyncFnOnce(&Cluster, &Job, [usize; 2])) -> Outcome {
+fn restart(
+    steps: &Value,
+    may_reuse: bool,
+    harm: impl AsyncFnOnce(&Cluster, &Job, [usize; 2]),
+) -> Outcome {
     let (cluster, mut outcome) = (cluster(), None);
     play(&cluster, async |client, _| {
         let source = upload(client).await;
@@ -54,7 +58,11 @@ fn restart(steps: &Value, harm: impl AsyncFnOnce(&Cluster, &Job, [usize; 2])) ->
             noted.lock().extend((step == "brick.after_sync").then(|| machine.addr().to_owned()));
         });
         cluster.machines.iter().for_each(|it| it.set_disk_time(DISK_TIME));
-        client.never_reuse();
+        if may_reuse {
+            client.always_reuse()
+        } else {
+            client.never_reuse()
+        }
         let job = client.derive(&source, steps, "b").await.unwrap();
         let spared = [leader, coordinator(&cluster, &job)];
         let others = Vec::from_iter((0..7).filter(|node| !spared.contains(node)));
@@ -93,7 +101,7 @@ fn cut_power(machine: &Machine) {
 fn a_restart_loses_under_a_second_of_work() {
     let smooth = json!([{"op": "smooth", "dims": ["time", "y"]}]);
     for (steps, how) in [(cumsum(), cut_power as fn(&_)), (smooth, Machine::crash)] {
-        let Outcome { repeated, finished, job } = restart(&steps, fell(how));
+        let Outcome { repeated, finished, job } = restart(&steps, false, fell(how));
         assert!(
             finished > 3 * BRICKS_A_SECOND && repeated < BRICKS_A_SECOND,
             "{repeated} of {finished}"
@@ -113,7 +121,7 @@ fn a_listed_brick_that_no_longer_opens_is_made_again() {
             disk.open(&bricks[1], halocline_platform::Access::Write).unwrap().resize(100).unwrap();
         }
     };
-    let Outcome { repeated, .. } = restart(&cumsum(), harm);
+    let Outcome { repeated, .. } = restart(&cumsum(), false, harm);
     assert!((2..2 + BRICKS_A_SECOND).contains(&repeated), "{repeated}");
 }
 
@@ -126,6 +134,6 @@ fn nodes_that_exchange_their_disks_take_nothing_up() {
         let images = [a.drive().snapshot(), b.drive().snapshot()];
         [b, a].into_iter().zip(images).for_each(|(it, image)| it.drive().roll_back(image));
     };
-    let Outcome { repeated, finished, job } = restart(&cumsum(), exchange);
+    let Outcome { repeated, finished, job } = restart(&cumsum(), true, exchange);
     assert!(repeated + BRICKS_A_SECOND > finished, "{repeated} of {finished}: {job:?}");
 }

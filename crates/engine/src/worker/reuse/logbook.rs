@@ -68,6 +68,9 @@ impl Logbook {
         let earlier = self.earlier.get_or_init(|| self.read()).await;
         let (entry, findings) = earlier.lock().remove(&(shard.index, brick))?;
         let Context { local, resources, .. } = &*self.context;
+        if local.doubts_work_of(shard.stage.job) {
+            return None;
+        }
         let account = resources.output_account().clone();
         local.store.blocking(move |store| store.take_up(shard, entry, &account)).await.ok()?;
         postcard::from_bytes(&findings).ok()

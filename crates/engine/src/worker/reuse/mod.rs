@@ -38,8 +38,7 @@ pub struct Reuse {
     is_allowed: bool,
     /// The last job whose work here may be a suspect's, or another machine's.
     doubted_until: Option<JobId>,
-    /// Whether it may go on from what this node has stored for its own job.
-    trusts_own: bool,
+    is_sound: bool,
     pub logbook: Arc<Logbook>,
 }
 
@@ -49,10 +48,10 @@ impl Reuse {
         let doubted_until = spec.policy.cleared.get(&me).copied();
         // A node that has miscalculated may have stored wrong work.
         let is_sound = !spec.policy.suspects.contains_key(&me);
-        let trusts_own = is_sound && doubted_until < Some(context.id.stage.job);
-        let logbook = Logbook::new(context.clone(), trusts_own);
+        let may_read = is_sound && doubted_until < Some(context.id.stage.job);
+        let logbook = Logbook::new(context.clone(), may_read);
         let is_allowed = spec.reuse && is_sound;
-        Self { context, locks, is_allowed, doubted_until, trusts_own, logbook }
+        Self { context, locks, is_allowed, doubted_until, is_sound, logbook }
     }
 
     /// Whether the run may reuse what this node made for a job.
@@ -62,7 +61,7 @@ impl Reuse {
 
     /// Whether this node may have miscalculated in a job.
     pub fn doubts(&self, job: JobId) -> bool {
-        Some(job) <= self.doubted_until
+        Some(job) <= self.doubted_until || self.context.local.doubts_work_of(job)
     }
 
     /// Waits for any other job that is making this key here, and keeps others waiting in turn.

@@ -59,7 +59,8 @@ impl StoredTotals {
     /// nothing, since a node that lags or has restarted asks long after the memo has dropped one.
     fn keeper(&self, key: Digest) -> Option<JobId> {
         let Context { local, id, .. } = &*self.reuse.context;
-        if self.reuse.trusts_own && local.totals.has(id.stage.job, key) {
+        let is_trusted = self.reuse.is_sound && !self.reuse.doubts(id.stage.job);
+        if is_trusted && local.totals.has(id.stage.job, key) {
             return Some(id.stage.job);
         }
         local.totals.latest_job(key).filter(|&job| self.reuse.trusts(job))
