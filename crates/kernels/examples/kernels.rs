@@ -8,8 +8,8 @@ use std::{hint::black_box, time::Instant};
 
 use bytemuck::{cast_slice, cast_slice_mut};
 use halocline_core::{
-    DType, Fold, Function, Index, Map, Missing, Packing, Reach, Reduce, Region, Scan, ScanKind,
-    Stencil, StencilKind,
+    DType, Field, Fold, Function, Index, Map, Missing, Packing, Reach, Reduce, Region, Scan,
+    ScanKind, Stencil, StencilKind,
 };
 use halocline_kernels::{
     Aligned, Generator, Reducer, Scanner, Scratch, Width, gather, map, stencil, tile,
@@ -43,6 +43,50 @@ fn main() {
     maps(input, output);
     gathers(input, output);
     codec();
+    passes();
+}
+
+/// All that a voter does to the tiles of the main job, in lanes from pole to pole.
+fn passes() {
+    const STEPS: u64 = 256;
+    for field in [Field::Ocean, Field::Simple] {
+        let generator = Generator::new(1, &[20_000, 1, 2560, 6000], 0).with_field(field);
+        let (mut input, mut output) = (Aligned::<4096>::new(BYTES), Aligned::<4096>::new(BYTES));
+        let mut room = vec![0; tile::bound(BYTES)];
+        let mut lane = |nth: u64| {
+            let shape = [STEPS, 1, 32, if nth.is_multiple_of(2) { 128 } else { 22 }];
+            let cells = Region::of_shape(&shape).plus(&[0, 0, nth * 79, nth * 1237 % 5800]);
+            let encode = |start| {
+                let tile = cells.with(0, start..start + TILE[0]);
+                let input = input.reset(4 * tile.cells() as usize);
+                generator.fill(&tile, input);
+                let len = tile::encode(DType::Float32, &tile.shape(), input, true, &mut room);
+                (tile, room[..len].to_vec())
+            };
+            let tiles = Vec::from_iter((0..STEPS).step_by(TILE[0] as usize).map(encode));
+            (cells, tiles)
+        };
+        let lanes = Vec::from_iter((0..32).map(&mut lane));
+        let bytes = lanes.iter().map(|(cells, _)| 4 * cells.cells() as usize).sum();
+        for (name, kind) in [("cumsum", SUM), ("ffill", FILL), ("cummax", ScanKind::Max)] {
+            let scanner = Scanner::new(Scan { kind, axis: 0, reverse: false }, DType::Float32, 1);
+            let mut lane = scanner.lane(&lanes[0].0, None, None);
+            report(&format!("pass of {name}, {field}"), bytes, || {
+                for (cells, tiles) in &lanes {
+                    lane.restart(cells, None, None);
+                    for (tile, encoded) in tiles {
+                        let (shape, len) = (tile.shape(), 4 * tile.cells() as usize);
+                        let (input, output) = (input.reset(len), output.reset(len));
+                        tile::decode(DType::Float32, &shape, encoded, input).unwrap();
+                        black_box(tile::hash_as(encoded, input));
+                        lane.feed(tile, input, None, Some(output)).unwrap();
+                        let len = tile::encode(DType::Float32, &shape, output, true, &mut room);
+                        black_box((tile::hash_as(&room[..len], output), tile::hash(&room[..len])));
+                    }
+                }
+            });
+        }
+    }
 }
 
 /// Prints the best of several timings of `work`, which reads `bytes`.
@@ -57,7 +101,7 @@ fn report(name: &str, bytes: usize, mut work: impl FnMut()) {
             work();
             start.elapsed()
         };
-        let best = (0..((100 << 20) / bytes).max(3)).map(time).min().unwrap();
+        let best = (0..((100 << 20) / bytes).max(15)).map(time).min().unwrap();
         print!("{:10.1}", bytes as f64 / best.as_secs_f64() / 1e9);
     });
     println!();

@@ -64,7 +64,7 @@ impl Contents {
         let cells = cells.reset(region.cells() as usize * self.dtype.size());
         tile::decode(self.dtype, &region.shape(), encoded, cells)?;
         ensure!(
-            tile::hash(cells) == self.tile_hash(position),
+            tile::hash_as(encoded, cells) == self.tile_hash(position),
             Corrupt,
             "a tile failed its checksum"
         );

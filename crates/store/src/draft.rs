@@ -67,7 +67,8 @@ impl Packer {
         let Contents { dtype, tiling, .. } = &self.index.contents;
         let (shape, into) = (tiling.tile(position).shape(), &mut self.buffer[self.len..]);
         let len = tile::encode_with(*dtype, &shape, cells, self.compress, packings, into);
-        self.record(position, len, tile::hash(cells));
+        let hash = tile::hash_as(&into[..len], cells);
+        self.record(position, len, hash);
         if let Some((cutter, _)) = &mut self.rim {
             cutter.cut(position, cells, packings);
         }

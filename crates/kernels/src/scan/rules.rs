@@ -7,6 +7,7 @@ use halocline_core::Missing;
 
 use crate::float::Float;
 
+mod choices;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
@@ -71,7 +72,7 @@ pub(crate) trait Rule: Copy + Send + Sync + 'static {
         false
     }
 
-    /// The rows of a block of several chunks, if [`Self::all_steps`] takes those. It is a power of two.
+    /// The most rows of a block of several chunks, if [`Self::all_steps`] takes those. It is a power of two.
     #[inline(always)]
     fn subtree_rows(self) -> u64 {
         1
@@ -277,6 +278,11 @@ macro_rules! extreme {
             fn output(self, prefix: $type, _: u64) -> Option<$type> {
                 Some(prefix)
             }
+
+            #[inline(always)]
+            fn all_steps(self, block: Block<Self>) -> bool {
+                choices::scan(self, block)
+            }
         }
     )+};
 }
@@ -306,14 +312,17 @@ impl<F: Float> Rule for Fill<F> {
 
     #[inline(always)]
     fn combine(earlier: F, later: F) -> F {
-        // Without this choice, the next would become a masked store, which is slow with AVX2.
-        let held = earlier.canonical();
-        if later.is_missing() { held } else { later }
+        if later.is_missing() { earlier } else { later }
     }
 
     #[inline(always)]
     fn output(self, prefix: F, _: u64) -> Option<F> {
         Some(prefix)
+    }
+
+    #[inline(always)]
+    fn all_steps(self, block: Block<Self>) -> bool {
+        choices::scan(self, block)
     }
 }
 

@@ -15,6 +15,9 @@ use super::{
 
 /// The most columns in a strip, so that the top of its stack stays in the first-level cache.
 pub(super) const STRIP: usize = 1024;
+/// Rows that a sweep takes at once. A tile's rows share the cache's sets, so with their outputs any
+/// more would evict each other.
+pub(super) const SWEEP_ROWS: usize = 4;
 /// Below this many columns, a loop down each column beats a loop along each row.
 pub(super) const NARROW: usize = 4;
 
@@ -56,13 +59,13 @@ impl Cursor {
         *self = Self { levels, ..Self::new(step, self.chunk_len) };
     }
 
-    /// How many chunks to take at once: a whole subtree of so many rows if one starts here and is
-    /// within the rows that are `left`, and otherwise one.
+    /// How many chunks to take at once: the largest subtree of whole sweeps that starts here and has
+    /// at `most` so many rows, or else one.
     #[inline(always)]
-    fn subtree(&self, rows: u64, left: u64) -> u64 {
-        let fits =
-            rows <= left && self.step.is_multiple_of(rows) && self.chunk_len.is_power_of_two();
-        if fits { (rows >> self.chunk_len.ilog2()).max(1) } else { 1 }
+    fn subtree(&self, most: u64) -> u64 {
+        let rows = 1 << most.ilog2().min(self.step.trailing_zeros());
+        let fits = rows >= SWEEP_ROWS as u64 && matches!(self.chunk_len, 1 | 2 | 4);
+        if fits { rows >> self.chunk_len.ilog2() } else { 1 }
     }
 
     /// The open chunk's slot.
@@ -140,7 +143,7 @@ impl<R: Rule> Strip<'_, R> {
         let (mut done, prepared) = (0, &mut None);
         while done < rows.count {
             let most = if self.width < NARROW { 1 } else { rule.subtree_rows() };
-            let chunks = at.subtree(most, (rows.count - done) as u64);
+            let chunks = at.subtree(most.min((rows.count - done) as u64));
             let chunk_end = (at.chunk + chunks) * at.chunk_len;
             let count = (chunk_end - at.step).min((rows.count - done) as u64) as usize;
             if rows.output.is_some() && !R::ASSOCIATIVE {

@@ -4,56 +4,75 @@
 //! `(difference - base) >> shift` for each difference, [packed](super::bits) in `width` bits.
 //! Above 32 bits, the low halves come first and then the high ones. Only the last block is short.
 
-use bytemuck::{Zeroable, cast_mut, cast_ref};
+use bytemuck::{cast_mut, cast_ref};
 
 use super::{
     bits::{BLOCK, Frame},
+    groups::soon_bytes,
+    scratch::Parts,
     vectors::{load, store},
     word::Word,
 };
-use crate::simd::prefetch;
 
 /// The most differences that are given or taken at a time.
 pub(super) const SPAN: usize = BLOCK;
 /// Differences held at a time: enough that packing never waits on a recent store.
 const BATCH: usize = 2 * BLOCK;
-/// Stored bytes are on their way to or from a disk or a peer, and so rarely in the cache. Blocks are
-/// moved in bursts, which outrun the processor's own prefetching.
-const PREFETCH_BYTES: usize = 4096;
+/// How far ahead of their use stored bytes are asked for.
+const AHEAD_BYTES: usize = 6144;
 
-#[repr(align(64))]
-struct Batch<W>([W; BATCH + 2 * SPAN]);
+/// The end of the stored bytes that the cache has been asked for.
+///
+/// They are on their way to or from a disk or a peer, and so rarely in the cache. Blocks are moved in
+/// bursts, which outrun the processor's own prefetching, and so would a burst of requests.
+struct Asked(usize);
 
+impl Asked {
+    /// Where one span's requests start, when the stream has come to the start of `rest`.
+    #[inline(always)]
+    fn next<W>(&mut self, rest: &[u8]) -> *const u8 {
+        let now = rest.as_ptr().addr();
+        let start = self.0.max(now).min(now + AHEAD_BYTES);
+        self.0 = start + soon_bytes::<W>();
+        rest.as_ptr().with_addr(start)
+    }
+}
+
+type Batch<W> = [W; BATCH + 2 * SPAN];
 /// Room for the low and the high halves of a block of 64-bit words.
-#[derive(Zeroable)]
-#[repr(align(64))]
-struct Halves([u32; BLOCK], [u32; BLOCK]);
+type Halves = [[u32; BLOCK]; 2];
+
+/// The working memory that a packer or an unpacker takes.
+pub(super) const fn scratch_bytes<W>() -> usize {
+    size_of::<Batch<W>>() + size_of::<Halves>()
+}
 
 /// Takes differences a span at a time, and packs them.
 pub(super) struct Packer<'a, W> {
-    batch: Batch<W>,
-    halves: Halves,
+    batch: &'a mut Batch<W>,
+    halves: &'a mut Halves,
     held: usize,
     into: &'a mut [u8],
     written: usize,
+    asked: Asked,
 }
 
 impl<'a, W: Word> Packer<'a, W> {
     #[inline(always)]
-    pub fn new(into: &'a mut [u8]) -> Self {
-        Self {
-            batch: Batch(Zeroable::zeroed()),
-            halves: Halves::zeroed(),
-            held: 0,
-            into,
-            written: 0,
-        }
+    pub fn new(into: &'a mut [u8], parts: &mut Parts<'a>) -> Self {
+        Self { batch: parts.one(), halves: parts.one(), held: 0, into, written: 0, asked: Asked(0) }
     }
 
     /// Where the next differences go.
     #[inline(always)]
-    pub fn room(&mut self) -> &mut [W] {
-        &mut self.batch.0[self.held..][..SPAN]
+    pub fn room(&mut self) -> &mut [W; SPAN] {
+        self.batch[self.held..].first_chunk_mut().expect("a batch has room for a span")
+    }
+
+    /// See [`Span::soon`](super::groups::Span::soon).
+    #[inline(always)]
+    pub fn soon(&mut self) -> *const u8 {
+        self.asked.next::<W>(&self.into[self.written..])
     }
 
     /// Keeps the first `count` differences in the room. `None` if the output is full.
@@ -62,7 +81,7 @@ impl<'a, W: Word> Packer<'a, W> {
         self.held += count;
         if self.held >= BATCH {
             self.pack(BATCH)?;
-            self.batch.0.copy_within(BATCH..self.held, 0);
+            self.batch.copy_within(BATCH..self.held, 0);
             self.held -= BATCH;
         }
         Some(())
@@ -72,7 +91,7 @@ impl<'a, W: Word> Packer<'a, W> {
     #[inline(always)]
     pub fn finish(&mut self) -> Option<usize> {
         // Repeating a difference fills the last block without widening it.
-        let filler = self.batch.0[self.held.saturating_sub(1)];
+        let filler = self.batch[self.held.saturating_sub(1)];
         self.room().fill(filler);
         self.pack(self.held)?;
         Some(self.written)
@@ -80,15 +99,14 @@ impl<'a, W: Word> Packer<'a, W> {
 
     #[inline(always)]
     fn pack(&mut self, count: usize) -> Option<()> {
-        for (start, block) in (0..count).step_by(BLOCK).zip(self.batch.0.as_chunks().0) {
+        for (start, block) in (0..count).step_by(BLOCK).zip(self.batch.as_chunks().0) {
             let (count, into) = (BLOCK.min(count - start), &mut self.into[self.written..]);
             let frame = Frame::of(block);
             let (header, body) = into.split_at_mut_checked(2 + size_of::<W>())?;
             store([frame.width as u8, frame.shift as u8], header);
             store(frame.base, &mut header[2..]);
             let body = body.get_mut(..frame.block_bytes(count))?;
-            prefetch(body, PREFETCH_BYTES);
-            frame.pack_block(block, &mut self.halves, count, body);
+            frame.pack_block(block, self.halves, count, body);
             self.written += header.len() + body.len();
         }
         Some(())
@@ -97,36 +115,44 @@ impl<'a, W: Word> Packer<'a, W> {
 
 /// Gives back differences a span at a time.
 pub(super) struct Unpacker<'a, W> {
-    batch: Batch<W>,
-    halves: Halves,
+    batch: &'a mut Batch<W>,
+    halves: &'a mut Halves,
     next: usize,
     end: usize,
     from: &'a [u8],
     /// The differences that are still packed.
     left: usize,
+    asked: Asked,
 }
 
 impl<'a, W: Word> Unpacker<'a, W> {
     #[inline(always)]
-    pub fn new(from: &'a [u8], count: usize) -> Self {
+    pub fn new(from: &'a [u8], count: usize, parts: &mut Parts<'a>) -> Self {
         Self {
-            batch: Batch(Zeroable::zeroed()),
-            halves: Halves::zeroed(),
+            batch: parts.one(),
+            halves: parts.one(),
             next: SPAN,
             end: SPAN,
             from,
             left: count,
+            asked: Asked(0),
         }
     }
 
     /// A span that starts with the next `count` differences. `None` if the stream is malformed.
     #[inline(always)]
-    pub fn take(&mut self, count: usize) -> Option<&[W]> {
+    pub fn take(&mut self, count: usize) -> Option<&[W; SPAN]> {
         if self.next + count > self.end {
             self.refill()?;
         }
         self.next += count;
-        Some(&self.batch.0[self.next - count..][..SPAN])
+        self.batch[self.next - count..].first_chunk()
+    }
+
+    /// See [`Span::soon`](super::groups::Span::soon).
+    #[inline(always)]
+    pub fn soon(&mut self) -> *const u8 {
+        self.asked.next::<W>(self.from)
     }
 
     /// Whether every byte has been used.
@@ -137,10 +163,9 @@ impl<'a, W: Word> Unpacker<'a, W> {
     #[inline(always)]
     fn refill(&mut self) -> Option<()> {
         let (start, count) = (SPAN - (self.end - self.next), self.left.min(BATCH));
-        self.batch.0.copy_within(self.next..self.end, start);
+        self.batch.copy_within(self.next..self.end, start);
         (self.next, self.end, self.left) = (start, SPAN + count, self.left - count);
-        for (start, block) in (0..count).step_by(BLOCK).zip(self.batch.0[SPAN..].as_chunks_mut().0)
-        {
+        for (start, block) in (0..count).step_by(BLOCK).zip(self.batch[SPAN..].as_chunks_mut().0) {
             let (header, rest) = self.from.split_at_checked(2 + size_of::<W>())?;
             let (width, shift) = (header[0].into(), header[1].into());
             if shift + u32::max(width, 1) > W::BITS {
@@ -148,8 +173,7 @@ impl<'a, W: Word> Unpacker<'a, W> {
             }
             let (frame, count) = (Frame { base: load(&header[2..]), width, shift }, count - start);
             let (body, rest) = rest.split_at_checked(frame.block_bytes(count.min(BLOCK)))?;
-            prefetch(body, PREFETCH_BYTES);
-            frame.unpack_block(body, count.min(BLOCK), &mut self.halves, block);
+            frame.unpack_block(body, count.min(BLOCK), self.halves, block);
             self.from = rest;
         }
         Some(())
@@ -197,13 +221,14 @@ impl<W: Word> Frame<W> {
             return self.narrow().pack(cast_ref(block), into);
         }
         let [low, high] = self.halves();
-        for ((low, high), difference) in halves.0.iter_mut().zip(&mut halves.1).zip(block) {
+        let [lows, highs] = halves;
+        for ((low, high), difference) in lows.iter_mut().zip(&mut *highs).zip(block) {
             let number = difference.minus(self.base).into() >> self.shift;
             (*low, *high) = (number as u32, (number >> 32) as u32);
         }
         let (first, second) = into.split_at_mut(low.bytes(count));
-        low.pack(&halves.0, first);
-        high.pack(&halves.1, second);
+        low.pack(lows, first);
+        high.pack(highs, second);
     }
 
     #[inline(always)]
@@ -213,9 +238,9 @@ impl<W: Word> Frame<W> {
         }
         let [low, high] = self.halves();
         let (first, second) = from.split_at(low.bytes(count));
-        low.unpack(first, &mut halves.0);
-        high.unpack(second, &mut halves.1);
-        for ((&low, &high), difference) in halves.0.iter().zip(&halves.1).zip(block) {
+        low.unpack(first, &mut halves[0]);
+        high.unpack(second, &mut halves[1]);
+        for ((&low, &high), difference) in halves[0].iter().zip(&halves[1]).zip(block) {
             let number = u64::from(high) << 32 | u64::from(low);
             *difference = W::truncate(number << self.shift).plus(self.base);
         }

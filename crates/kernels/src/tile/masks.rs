@@ -4,7 +4,10 @@
 //! then the masks that the flags do not imply. A `present` mask is implied if it is as in an earlier
 //! row, and a `changed` mask if no cell changed or all that are present did.
 
-use super::vectors::{Vectors, load, store};
+use super::{
+    scratch::Parts,
+    vectors::{Vectors, load, store},
+};
 
 /// Cells in a group.
 pub(super) const GROUP: usize = 64;
@@ -13,26 +16,42 @@ const OCTET: usize = 8;
 const OCTET_BYTES: usize = 3 + 2 * OCTET * size_of::<u64>();
 
 /// For each group of a tile, two words with a bit for each cell.
-pub(super) struct Masks {
+pub(super) struct Masks<'a> {
     /// The cells that are not blank, after `back` words of zeros.
-    present: Vec<u64>,
+    present: &'a mut [u64],
     /// The cells that are present, and differ from the last in their column.
-    changed: Vec<u64>,
+    changed: &'a mut [u64],
     /// Whole rows of groups, enough that no mask of an octet is implied by another in it.
     back: usize,
 }
 
-impl Masks {
-    pub fn new(rows: usize, groups_a_row: usize) -> Self {
-        let len = (rows * groups_a_row).next_multiple_of(OCTET);
-        let back = OCTET.next_multiple_of(groups_a_row);
-        Self { present: vec![0; back + len], changed: vec![0; len], back }
+impl<'a> Masks<'a> {
+    /// At least the working memory that they take.
+    pub fn scratch_bytes(rows: usize, groups_a_row: usize) -> usize {
+        size_of::<u64>() * ((2 * rows + 1) * groups_a_row + 3 * OCTET)
     }
 
-    /// The `present` and the `changed` masks, from this group on.
+    /// They are arbitrary, but for those of the last row, which may be short.
+    pub fn new(rows: usize, groups_a_row: usize, parts: &mut Parts<'a>) -> Self {
+        let len = (rows * groups_a_row).next_multiple_of(OCTET);
+        let (back, last_row) = (OCTET.next_multiple_of(groups_a_row), (rows - 1) * groups_a_row);
+        let (present, changed) = (parts.items(back + len), parts.items(len));
+        present[..back].fill(0);
+        present[back + last_row..].fill(0);
+        changed[last_row..].fill(0);
+        Self { present, changed, back }
+    }
+
+    pub fn present(&self) -> &[u64] {
+        &self.present[self.back..]
+    }
+
+    /// The `present` and the `changed` masks before this group, and from it on.
     #[inline(always)]
-    pub fn from(&mut self, group: usize) -> [&mut [u64]; 2] {
-        [&mut self.present[self.back + group..], &mut self.changed[group..]]
+    pub fn split_at(&mut self, group: usize) -> ([&[u64]; 2], [&mut [u64]; 2]) {
+        let present = self.present[self.back..].split_at_mut(group);
+        let changed = self.changed.split_at_mut(group);
+        ([present.0, changed.0], [present.1, changed.1])
     }
 
     /// Returns the number of bytes written, or `None` if they do not fit.
@@ -67,7 +86,7 @@ impl Masks {
             let masks = (earlier.first_chunk()?, present.first_chunk_mut()?, changed);
             bytes = bytes.get(read_octet(vectors, from, masks)..)?;
         }
-        bytes.is_empty().then_some(count(&self.changed))
+        bytes.is_empty().then_some(count(self.changed))
     }
 }
 
@@ -94,6 +113,9 @@ fn write_octet<V: Vectors<u64>>(
     store([new as u8, some as u8, !not_all as u8], into);
     let mut len = 3;
     for (masks, stored) in [(present, new), (changed, some)] {
+        if stored == 0 {
+            continue;
+        }
         for at in V::starts(OCTET) {
             let stored = V::lanes(stored, at);
             store(vectors.compress(stored, load(&masks[at..])), &mut into[len..]);
@@ -123,6 +145,9 @@ fn read_octet<V: Vectors<u64>>(
 #[inline(always)]
 fn read_stored<V: Vectors<u64>>(vectors: V, flags: u64, from: &[u8], masks: &mut [u64]) -> usize {
     let mut len = 0;
+    if flags == 0 {
+        return 0;
+    }
     for at in V::starts(OCTET) {
         let flags = V::lanes(flags, at);
         let stored = vectors.expand(flags, load(&from[len..]));

@@ -17,17 +17,19 @@
 mod bits;
 mod blank;
 mod blocks;
+mod groups;
 mod hash;
 mod masks;
 mod packed;
 mod scaled;
+mod scratch;
 mod turn;
 mod vectors;
 mod word;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
-use halocline_core::{DType, Packing, Result, error};
+use halocline_core::{DType, Digest, Packing, Result, error};
 
 pub use self::hash::hash;
 use self::turn::Turn;
@@ -150,6 +152,11 @@ fn unpack(dtype: DType, shape: &[u64], encoded: &[u8], cells: &mut [u8]) -> Opti
     packed::decode(dtype, &turn.shape(), body, &mut turned)?;
     turn.back(&turned, cells);
     Some(())
+}
+
+/// The [`hash`] of cells that have just been encoded as these bytes, or decoded from them.
+pub fn hash_as(encoded: &[u8], cells: &[u8]) -> Digest {
+    hash::hash_of(cells, encoded.first() == Some(&CONSTANT))
 }
 
 /// The packings that an encoding uses, which may also suit cells that are made from it.

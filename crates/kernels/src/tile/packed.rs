@@ -8,17 +8,21 @@
 //! The body is the blank word, the length of the [blocks](super::blocks) as a `u64`, the blocks,
 //! and the [masks](super::masks).
 
+use std::{iter, mem, ops::Range};
+
 use bytemuck::{cast_slice, cast_slice_mut};
 use halocline_core::DType;
 
 use super::{
     blank,
-    blocks::{Packer, SPAN, Unpacker},
+    blocks::{self, Packer, SPAN, Unpacker},
+    groups::{Above, Span, guess_blanks, join, split},
     masks::{self, GROUP, Masks},
-    vectors::{Vectors, guess_blanks, join, load, split, store},
+    scratch::{Parts, Scratch},
+    vectors::{Vectors, load, store},
     word::{Word, narrow, widen},
 };
-use crate::{buffer::Buffer, simd::vectorised};
+use crate::simd::vectorised;
 
 /// Returns the body's length, or `None` if it does not fit.
 pub(super) fn encode(dtype: DType, shape: &[u64], cells: &[u8], into: &mut [u8]) -> Option<usize> {
@@ -61,9 +65,52 @@ impl Rows {
         self.len.div_ceil(GROUP)
     }
 
-    /// Whether a span of this many bytes is whole groups of words already.
-    fn is_words<W>(self, bytes: usize) -> bool {
-        self.size == size_of::<W>() && bytes.is_multiple_of(size_of::<[W; GROUP]>())
+    /// How many cells at the start of each row are whole groups of words already.
+    fn plain<W>(self, bytes: usize) -> usize {
+        let are_even = bytes == self.count * self.len * self.size;
+        if self.size == size_of::<W>() && are_even { self.len / GROUP * GROUP } else { 0 }
+    }
+
+    /// The masks, room for a span's words, each column's last value, and room for the blocks.
+    #[inline(always)]
+    fn share_out<W: Word>(
+        self,
+        scratch: &mut Scratch,
+        plain: usize,
+    ) -> (Masks<'_>, [&mut [W]; 2], Parts<'_>) {
+        let (groups, columns) = (self.groups(), self.groups() * GROUP);
+        let bytes = Masks::scratch_bytes(self.count, groups) + size_of::<W>() * (SPAN + columns);
+        let mut parts = scratch.parts(bytes + blocks::scratch_bytes::<W>());
+        let (words, last) = (parts.items(SPAN), parts.items(columns));
+        // The plain part is stale, as it is under any dense group.
+        last[plain..].fill(W::ZERO);
+        (Masks::new(self.count, groups, &mut parts), [words, last], parts)
+    }
+
+    /// The places in a row of its spans. Each is plain or not as a whole.
+    #[inline(always)]
+    fn spans(len: usize, plain: usize) -> impl Iterator<Item = Range<usize>> {
+        let mut start = 0;
+        iter::from_fn(
+            #[inline(always)]
+            move || {
+                let end = (start + SPAN).min(if start < plain { plain } else { len });
+                (start < end).then(|| mem::replace(&mut start, end)..end)
+            },
+        )
+    }
+
+    /// The row above a plain span that starts here, given the cells and the masks so far.
+    #[inline(always)]
+    fn above<'a>(
+        self,
+        start: usize,
+        earlier: &'a [u8],
+        [present, changed]: [&'a [u64]; 2],
+    ) -> Above<'a> {
+        let Some(group) = present.len().checked_sub(self.groups()) else { return Above::START };
+        let cells = &earlier[earlier.len() - (self.len - start) * self.size..];
+        Above { cells, present: &present[group..], changed: &changed[group..] }
     }
 
     #[inline(always)]
@@ -75,23 +122,27 @@ impl Rows {
     ) -> Option<usize> {
         let (size, blank) = (self.dtype.size(), W::truncate(blank::choose(self.dtype, cells)));
         let (header, into) = into.split_at_mut_checked(size_of::<W>() + 8)?;
-        let (mut masks, mut packer) = (Masks::new(self.count, self.groups()), Packer::new(into));
-        let mut memory = Buffer::default();
-        let (words, last) = memory.items(SPAN + self.groups() * GROUP).split_at_mut(SPAN);
-        for (nth, row) in cells.chunks(self.len * size).enumerate() {
-            let mut group = nth * self.groups();
-            for (mut span, last) in row.chunks(SPAN * size).zip(last.chunks_mut(SPAN)) {
-                if !self.is_words::<W>(span.len()) {
-                    let words = &mut words[..(span.len() / size).next_multiple_of(GROUP)];
+        let (plain, row_bytes) = (self.plain::<W>(cells.len()), self.len * size);
+        let mut scratch = Scratch::take();
+        let (mut masks, [words, last], mut parts) = self.share_out(&mut scratch, plain);
+        let mut packer = Packer::new(into, &mut parts);
+        for (nth, row) in cells.chunks(row_bytes).enumerate() {
+            for Range { start, end } in Self::spans(row.len() / size, plain) {
+                let (known, found) = masks.split_at(nth * self.groups() + start / GROUP);
+                let span = &row[start * size..end * size];
+                let (span, above) = if start < plain {
+                    (span, self.above(start, &cells[..nth * row_bytes], known))
+                } else {
+                    let words = &mut words[..(end - start).next_multiple_of(GROUP)];
                     widen(self.dtype, span, words, blank);
-                    span = cast_slice(words);
-                }
-                let count = split(vectors, span, blank, last, masks.from(group), packer.room());
+                    (cast_slice(words), Above::UNKNOWN)
+                };
+                let rest = Span { above, blank, last: &mut last[start..], soon: packer.soon() };
+                let count = split(vectors, rest, span, found, packer.room());
                 packer.advance(count)?;
-                group += SPAN / GROUP;
             }
             if nth == 0 {
-                guess_blanks(vectors, masks.from(0)[0], last);
+                guess_blanks(vectors, masks.present(), &cells[..plain * size], last);
             }
         }
         let blocks_len = packer.finish()?;
@@ -111,26 +162,34 @@ impl Rows {
         let (header, body) = body.split_at_checked(size_of::<W>() + 8)?;
         let (blank, blocks_len): (W, u64) = (load(header), load(&header[size_of::<W>()..]));
         let (blocks, stored_masks) = body.split_at_checked(blocks_len.try_into().ok()?)?;
-        let mut masks = Masks::new(self.count, self.groups());
-        let mut unpacker = Unpacker::new(blocks, masks.read(vectors, stored_masks)?);
-        let (size, mut memory) = (self.dtype.size(), Buffer::default());
-        let (words, last) = memory.items(SPAN + self.groups() * GROUP).split_at_mut(SPAN);
-        for (nth, row) in cells.chunks_mut(self.len * size).enumerate() {
-            let mut group = nth * self.groups();
-            for (span, last) in row.chunks_mut(SPAN * size).zip(last.chunks_mut(SPAN)) {
-                let [present, changed] = masks.from(group);
-                let found = [&*present, &changed[..last.len() / GROUP]];
-                let differences = unpacker.take(masks::count(found[1]))?;
-                let is_words = self.is_words::<W>(span.len());
-                let to = if is_words { &mut *span } else { cast_slice_mut(words) };
-                join(vectors, found, differences, blank, last, to);
-                if !is_words {
+        let (size, mut scratch) = (self.dtype.size(), Scratch::take());
+        let (plain, row_bytes) = (self.plain::<W>(cells.len()), self.len * size);
+        let (mut masks, [words, last], mut parts) = self.share_out(&mut scratch, plain);
+        let mut unpacker = Unpacker::new(blocks, masks.read(vectors, stored_masks)?, &mut parts);
+        for nth in 0..self.count {
+            let (earlier, rest) = cells.split_at_mut(nth * row_bytes);
+            for Range { start, end } in Self::spans(self.len.min(rest.len() / size), plain) {
+                let (known, [present, changed]) =
+                    masks.split_at(nth * self.groups() + start / GROUP);
+                let found = [&*present, &changed[..(end - start).div_ceil(GROUP)]];
+                let (soon, differences) = (unpacker.soon(), unpacker.take(masks::count(found[1]))?);
+                let span = &mut rest[start * size..end * size];
+                let (to, above) = if start < plain {
+                    (&mut *span, self.above(start, earlier, known))
+                } else {
+                    (
+                        cast_slice_mut(&mut words[..(end - start).next_multiple_of(GROUP)]),
+                        Above::UNKNOWN,
+                    )
+                };
+                let rest = Span { above, blank, last: &mut last[start..], soon };
+                join(vectors, rest, found, differences, to);
+                if start >= plain {
                     narrow(size, words, span);
                 }
-                group += SPAN / GROUP;
             }
             if nth == 0 {
-                guess_blanks(vectors, masks.from(0)[0], last);
+                guess_blanks(vectors, masks.present(), &cells[..plain * size], last);
             }
         }
         unpacker.is_empty().then_some(())

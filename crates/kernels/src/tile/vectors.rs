@@ -1,4 +1,4 @@
-//! The codec's inner loops, written once over the few vector operations that they need.
+//! The few vector operations that the codec needs.
 
 use bytemuck::{Pod, bytes_of, bytes_of_mut, cast_slice, cast_slice_mut, pod_read_unaligned};
 
@@ -14,12 +14,23 @@ pub(super) trait Vectors<W: Word>: Copy {
     fn differ(self, a: Self::Vector, b: Self::Vector) -> u64;
     fn plus(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
     fn minus(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
+    fn or(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
+    fn xor(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
+    /// All ones in the lanes that are equal, and zeros in the others.
+    fn equal(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
+    /// `cell`, but `other` in the lanes where it is `blank`.
+    fn replace(self, cell: Self::Vector, blank: Self::Vector, other: Self::Vector) -> Self::Vector;
     /// `set` in the masked lanes, and `clear` in the others.
     fn select(self, mask: u64, set: Self::Vector, clear: Self::Vector) -> Self::Vector;
     /// Moves the masked lanes to the front. The other lanes may hold anything.
     fn compress(self, mask: u64, vector: Self::Vector) -> Self::Vector;
     /// Moves the front lanes to the masked ones. The other lanes may hold anything.
     fn expand(self, mask: u64, vector: Self::Vector) -> Self::Vector;
+
+    #[inline(always)]
+    fn is_zero(self, vector: Self::Vector) -> bool {
+        self.differ(vector, self.splat(W::ZERO)) == 0
+    }
 
     /// Where each vector starts among this many lanes.
     #[inline(always)]
@@ -52,95 +63,6 @@ pub(super) trait Vectors<W: Word>: Copy {
             8 => bytes_of_mut(mask)[at / 8] = lanes as u8,
             _ if at + Self::LANES == GROUP => *mask = *so_far,
             _ => {}
-        }
-    }
-}
-
-/// Classifies whole groups of cells, puts the differences of those that changed at the front of
-/// `differences`, and brings `last` up to date. Gives the number that changed.
-#[inline(always)]
-pub(super) fn split<W: Word, V: Vectors<W>>(
-    vectors: V,
-    cells: &[u8],
-    blank: W,
-    last: &mut [W],
-    [present, changed]: [&mut [u64]; 2],
-    differences: &mut [W],
-) -> usize {
-    let (word, blank, mut total) = (blank, vectors.splat(blank), 0);
-    let groups = cells.chunks_exact(size_of::<[W; GROUP]>()).zip(last.as_chunks_mut::<GROUP>().0);
-    for ((cells, last), (present, changed)) in groups.zip(present.iter_mut().zip(changed)) {
-        if is_land(cells, word) {
-            continue;
-        }
-        let (differences, mut count) = (&mut differences[total..][..GROUP], 0);
-        let mut so_far = [0; 2];
-        for at in V::starts(GROUP) {
-            let (cell, above) = (load(&cells[at * size_of::<W>()..]), load(&last[at..]));
-            let is_present = vectors.differ(cell, blank);
-            let is_changed = is_present & vectors.differ(cell, above);
-            store(vectors.select(is_present, cell, above), &mut last[at..]);
-            let difference = vectors.compress(is_changed, vectors.minus(cell, above));
-            store(difference, &mut differences[count..]);
-            count += is_changed.count_ones() as usize;
-            V::set_lanes(present, &mut so_far[0], at, is_present);
-            V::set_lanes(changed, &mut so_far[1], at, is_changed);
-        }
-        total += count;
-    }
-    total
-}
-
-/// Whether a whole group is blank. Its ends settle that for nearly all that are not.
-#[inline(always)]
-fn is_land<W: Word>(cells: &[u8], blank: W) -> bool {
-    let differs = |nth: usize| load::<u8, W>(&cells[nth * size_of::<W>()..]) ^ blank;
-    differs(0) | differs(GROUP - 1) == W::ZERO
-        && (0..GROUP).fold(W::ZERO, |any, nth| any | differs(nth)) == W::ZERO
-}
-
-/// The inverse of [`split`].
-#[inline(always)]
-pub(super) fn join<W: Word, V: Vectors<W>>(
-    vectors: V,
-    [present, changed]: [&[u64]; 2],
-    differences: &[W],
-    blank: W,
-    last: &mut [W],
-    cells: &mut [u8],
-) {
-    let (blank, mut total) = (vectors.splat(blank), 0);
-    let groups = cells.chunks_exact_mut(size_of::<[W; GROUP]>());
-    let groups = groups.zip(last.as_chunks_mut::<GROUP>().0);
-    for ((cells, last), (present, changed)) in groups.zip(present.iter().zip(changed)) {
-        if *present == 0 {
-            V::starts(GROUP).for_each(|at| store(blank, &mut cells[at * size_of::<W>()..]));
-            continue;
-        }
-        let (differences, mut count) = (&differences[total..][..GROUP], 0);
-        for at in V::starts(GROUP) {
-            let (is_present, is_changed) = (V::get_lanes(present, at), V::get_lanes(changed, at));
-            let difference = vectors.expand(is_changed, load(&differences[count..]));
-            let above = load(&last[at..]);
-            let cell = vectors.select(is_changed, vectors.plus(above, difference), above);
-            count += is_changed.count_ones() as usize;
-            store(cell, &mut last[at..]);
-            store(vectors.select(is_present, cell, blank), &mut cells[at * size_of::<W>()..]);
-        }
-        total += count;
-    }
-}
-
-/// Gives each column that starts blank a neighbour's value. Otherwise its first difference would
-/// be a whole value, and widen its block.
-#[inline(always)]
-pub(super) fn guess_blanks<W: Word, V: Vectors<W>>(vectors: V, present: &[u64], last: &mut [W]) {
-    let mut guess = W::ZERO;
-    for (last, present) in last.as_chunks_mut::<GROUP>().0.iter_mut().zip(present) {
-        guess = last.get(present.trailing_zeros() as usize).copied().unwrap_or(guess);
-        for at in V::starts(GROUP) {
-            let (is_present, guess) = (V::get_lanes(present, at), vectors.splat(guess));
-            store(vectors.select(is_present, load(&last[at..]), guess), &mut last[at..]);
         }
     }
 }
@@ -179,6 +101,26 @@ impl<W: Word> Vectors<W> for Baseline {
     #[inline(always)]
     fn minus(self, a: W, b: W) -> W {
         a.minus(b)
+    }
+
+    #[inline(always)]
+    fn or(self, a: W, b: W) -> W {
+        a | b
+    }
+
+    #[inline(always)]
+    fn xor(self, a: W, b: W) -> W {
+        a ^ b
+    }
+
+    #[inline(always)]
+    fn equal(self, a: W, b: W) -> W {
+        W::truncate(u64::from(a == b).wrapping_neg())
+    }
+
+    #[inline(always)]
+    fn replace(self, cell: W, blank: W, other: W) -> W {
+        std::hint::select_unpredictable(cell == blank, other, cell)
     }
 
     #[inline(always)]

@@ -2,6 +2,8 @@
 
 use std::arch::x86_64::*;
 
+use bytemuck::cast;
+
 use super::vectors::Vectors;
 use crate::simd::{Avx2, Avx512};
 
@@ -31,6 +33,12 @@ vectors! { Avx512, u32, Z;
     fn differ(a: Z, b: Z) -> u64 { _mm512_cmpneq_epi32_mask(a, b).into() }
     fn plus(a: Z, b: Z) -> Z { _mm512_add_epi32(a, b) }
     fn minus(a: Z, b: Z) -> Z { _mm512_sub_epi32(a, b) }
+    fn or(a: Z, b: Z) -> Z { _mm512_or_si512(a, b) }
+    fn xor(a: Z, b: Z) -> Z { _mm512_xor_si512(a, b) }
+    fn equal(a: Z, b: Z) -> Z { _mm512_movm_epi32(_mm512_cmpeq_epi32_mask(a, b)) }
+    fn replace(cell: Z, blank: Z, other: Z) -> Z {
+        _mm512_mask_blend_epi32(_mm512_cmpneq_epi32_mask(cell, blank), other, cell)
+    }
     fn select(mask: u64, set: Z, clear: Z) -> Z { _mm512_mask_blend_epi32(mask as u16, clear, set) }
     fn compress(mask: u64, vector: Z) -> Z { _mm512_mask_compress_epi32(vector, mask as u16, vector) }
     fn expand(mask: u64, vector: Z) -> Z { _mm512_mask_expand_epi32(vector, mask as u16, vector) }
@@ -41,6 +49,12 @@ vectors! { Avx512, u64, Z;
     fn differ(a: Z, b: Z) -> u64 { _mm512_cmpneq_epi64_mask(a, b).into() }
     fn plus(a: Z, b: Z) -> Z { _mm512_add_epi64(a, b) }
     fn minus(a: Z, b: Z) -> Z { _mm512_sub_epi64(a, b) }
+    fn or(a: Z, b: Z) -> Z { _mm512_or_si512(a, b) }
+    fn xor(a: Z, b: Z) -> Z { _mm512_xor_si512(a, b) }
+    fn equal(a: Z, b: Z) -> Z { _mm512_movm_epi64(_mm512_cmpeq_epi64_mask(a, b)) }
+    fn replace(cell: Z, blank: Z, other: Z) -> Z {
+        _mm512_mask_blend_epi64(_mm512_cmpneq_epi64_mask(cell, blank), other, cell)
+    }
     fn select(mask: u64, set: Z, clear: Z) -> Z { _mm512_mask_blend_epi64(mask as u8, clear, set) }
     fn compress(mask: u64, vector: Z) -> Z { _mm512_mask_compress_epi64(vector, mask as u8, vector) }
     fn expand(mask: u64, vector: Z) -> Z { _mm512_mask_expand_epi64(vector, mask as u8, vector) }
@@ -53,6 +67,12 @@ vectors! { Avx2, u32, Y;
     }
     fn plus(a: Y, b: Y) -> Y { _mm256_add_epi32(a, b) }
     fn minus(a: Y, b: Y) -> Y { _mm256_sub_epi32(a, b) }
+    fn or(a: Y, b: Y) -> Y { _mm256_or_si256(a, b) }
+    fn xor(a: Y, b: Y) -> Y { _mm256_xor_si256(a, b) }
+    fn equal(a: Y, b: Y) -> Y { _mm256_cmpeq_epi32(a, b) }
+    fn replace(cell: Y, blank: Y, other: Y) -> Y {
+        _mm256_blendv_epi8(cell, other, _mm256_cmpeq_epi32(cell, blank))
+    }
     fn select(mask: u64, set: Y, clear: Y) -> Y { select(&MOVES_32, mask, set, clear) }
     fn compress(mask: u64, vector: Y) -> Y { compress(&MOVES_32, mask, vector) }
     fn expand(mask: u64, vector: Y) -> Y { expand(&MOVES_32, mask, vector) }
@@ -65,16 +85,23 @@ vectors! { Avx2, u64, Y;
     }
     fn plus(a: Y, b: Y) -> Y { _mm256_add_epi64(a, b) }
     fn minus(a: Y, b: Y) -> Y { _mm256_sub_epi64(a, b) }
+    fn or(a: Y, b: Y) -> Y { _mm256_or_si256(a, b) }
+    fn xor(a: Y, b: Y) -> Y { _mm256_xor_si256(a, b) }
+    fn equal(a: Y, b: Y) -> Y { _mm256_cmpeq_epi64(a, b) }
+    fn replace(cell: Y, blank: Y, other: Y) -> Y {
+        _mm256_blendv_epi8(cell, other, _mm256_cmpeq_epi64(cell, blank))
+    }
     fn select(mask: u64, set: Y, clear: Y) -> Y { select(&MOVES_64, mask, set, clear) }
     fn compress(mask: u64, vector: Y) -> Y { compress(&MOVES_64, mask, vector) }
     fn expand(mask: u64, vector: Y) -> Y { expand(&MOVES_64, mask, vector) }
 }
 
 /// AVX2 has no masks, so it looks up each one's permutations of 32-bit parts.
+#[repr(C, align(64))]
 struct Moves<const MASKS: usize> {
-    compress: [[i8; 8]; MASKS],
+    compress: [[i32; 8]; MASKS],
     /// Negative in the parts that are not masked.
-    expand: [[i8; 8]; MASKS],
+    expand: [[i32; 8]; MASKS],
 }
 
 static MOVES_32: Moves<256> = Moves::new();
@@ -89,8 +116,8 @@ impl<const MASKS: usize> Moves<MASKS> {
             let (mut part, mut front) = (0, 0);
             while part < 8 {
                 if mask >> (part / parts_a_lane) & 1 == 1 {
-                    moves.compress[mask][front] = part as i8;
-                    moves.expand[mask][part] = front as i8;
+                    moves.compress[mask][front] = part as i32;
+                    moves.expand[mask][part] = front as i32;
                     front += 1;
                 }
                 part += 1;
@@ -103,13 +130,14 @@ impl<const MASKS: usize> Moves<MASKS> {
 
 #[inline]
 #[target_feature(enable = "avx2")]
-fn look_up<const MASKS: usize>(table: &[[i8; 8]; MASKS], mask: u64) -> Y {
-    _mm256_cvtepi8_epi32(_mm_cvtsi64_si128(bytemuck::cast(table[mask as usize % MASKS])))
+fn look_up<const MASKS: usize>(table: &[[i32; 8]; MASKS], mask: u64) -> Y {
+    cast(table[mask as usize % MASKS])
 }
 
 #[inline]
 #[target_feature(enable = "avx2")]
 fn select<const MASKS: usize>(moves: &Moves<MASKS>, mask: u64, set: Y, clear: Y) -> Y {
+    // The compiler would turn a blend of floats into a masked store, which is slow on AMD.
     _mm256_blendv_epi8(set, clear, look_up(&moves.expand, mask))
 }
 

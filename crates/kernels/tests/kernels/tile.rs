@@ -215,6 +215,65 @@ fn encodings_are_frozen() {
     }
 }
 
+/// The encodings of tiles whose groups go from each of the codec's short cuts to each other.
+fn patchy_encodings() -> Vec<u8> {
+    let (mut all, mut rng) = (Vec::new(), Rng::with_seed(5));
+    for _ in 0..200 {
+        let (dtype, size) = [(DType::Float32, 4), (DType::Float64, 8)][rng.usize(..2)];
+        let (rows, len) = (rng.usize(2..20), [64, 352, 704, 1100][rng.usize(..4)]);
+        let mut cells = vec![0; rows * len * size];
+        // Each patch is open sea, still, land or broken, and sometimes turns into another.
+        let mut kinds = Vec::from_iter((0..len / 100 + 1).map(|_| rng.u8(..4)));
+        for row in 0..rows {
+            for kind in &mut kinds {
+                *kind = if rng.u8(..3) == 0 { rng.u8(..4) } else { *kind };
+            }
+            for column in 0..len {
+                let at = (row * len + column) * size;
+                let bits = match kinds[column / 100] {
+                    1 if row > 0 => {
+                        cells.copy_within(at - len * size..at - (len - 1) * size, at);
+                        continue;
+                    }
+                    2 => u64::MAX,
+                    3 if rng.u8(..50) == 0 => u64::MAX,
+                    _ => rng.u64(..1 << 20),
+                };
+                cells[at..][..size].copy_from_slice(&bits.to_le_bytes()[..size]);
+            }
+        }
+        let (shape, mut into) = ([rows as u64, len as u64], vec![0; tile::bound(cells.len())]);
+        let len = tile::encode(dtype, &shape, &cells, true, &mut into);
+        let mut decoded = vec![0; cells.len()];
+        tile::decode(dtype, &shape, &into[..len], &mut decoded).unwrap();
+        assert!(decoded == cells);
+        all.extend(&into[..len]);
+    }
+    all
+}
+
+#[test]
+fn short_cuts_write_what_release_0_5_wrote() {
+    Width::each(|width| {
+        assert_eq!(
+            tile::hash(&patchy_encodings()).to_string(),
+            "d7e163e68a6bbc0352af1a26ccb0b8a4",
+            "{width:?}"
+        );
+    });
+}
+
+#[test]
+fn a_constant_tile_has_the_hash_of_its_cells() {
+    for (dtype, cell) in [(DType::Int16, &[1, 2][..]), (DType::Float64, b"12345678")] {
+        for count in [1, 128, 129, 512, 513, 3000, 1 << 16] {
+            let (cells, mut into) = (cell.repeat(count), vec![0; tile::bound(count * cell.len())]);
+            let len = tile::encode(dtype, &[count as u64], &cells, true, &mut into);
+            Width::each(|_| assert_eq!(tile::hash_as(&into[..len], &cells), tile::hash(&cells)));
+        }
+    }
+}
+
 #[test]
 fn cells_that_are_alike_along_another_axis_are_packed_along_it() {
     let frozen: [(usize, &[u8]); 2] =

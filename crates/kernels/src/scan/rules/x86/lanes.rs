@@ -25,17 +25,19 @@ pub(super) trait Lanes: Copy {
     fn add(self, a: Self::Totals, b: Self::Totals) -> Self::Totals;
     /// Cells of float32 take only the first half.
     unsafe fn load<F: Float>(self, from: *const F, count: usize) -> Self::Totals;
-    unsafe fn store(self, totals: Self::Totals, to: *mut f64, count: usize);
+    unsafe fn store<F: Float>(self, cells: Self::Totals, to: *mut F, count: usize);
     /// What loaded cells add: `gap` if one is missing, and never -0.0 otherwise.
     fn terms<I: Float>(self, cells: Self::Totals, gap: I) -> (Self::Totals, Self::Gaps);
-    /// Writes sums. A sum is missing if it is NaN or unseen, or at a gap if those are kept.
-    unsafe fn write<O: Float>(
-        self,
-        sums: Self::Totals,
-        gaps: (Self::Gaps, bool),
-        to: *mut O,
-        count: usize,
-    );
+    /// Sums as cells.
+    fn round<O: Float>(self, sums: Self::Totals) -> Self::Totals;
+    /// Whether a run of rounded sums is sure to have none that is NaN or unseen. It has none if the
+    /// first is seen and the last is finite, since that has all their terms.
+    #[inline(always)]
+    fn are_plain<O: Float>(self, _first: Self::Totals, _last: Self::Totals) -> bool {
+        false
+    }
+    /// Makes a rounded sum missing if it is NaN or unseen, or at a gap if those are kept.
+    fn mark<O: Float>(self, sums: Self::Totals, gaps: (Self::Gaps, bool)) -> Self::Totals;
 }
 
 /// For `fixupimm`: a NaN becomes its first argument, either zero becomes +0.0, and the rest stay.
@@ -88,12 +90,15 @@ impl Lanes for Avx512 {
     }
 
     #[inline(always)]
-    unsafe fn store(self, totals: Self::Totals, to: *mut f64, count: usize) {
+    unsafe fn store<F: Float>(self, cells: Self::Totals, to: *mut F, count: usize) {
         let [low, high] = halves(first(count));
         // SAFETY: as above.
         unsafe {
-            _mm512_mask_storeu_pd(to, low, totals[0]);
-            _mm512_mask_storeu_pd(to.wrapping_add(8), high, totals[1]);
+            if size_of::<F>() == 4 {
+                return _mm512_mask_storeu_ps(to.cast(), first(count), cast(cells[0]));
+            }
+            _mm512_mask_storeu_pd(to.cast(), low, cells[0]);
+            _mm512_mask_storeu_pd(to.wrapping_add(8).cast(), high, cells[1]);
         }
     }
 
@@ -126,28 +131,36 @@ impl Lanes for Avx512 {
     }
 
     #[inline(always)]
-    unsafe fn write<O: Float>(
+    fn round<O: Float>(self, sums: Self::Totals) -> Self::Totals {
+        if size_of::<O>() == 8 {
+            return sums;
+        }
+        // SAFETY: as above.
+        unsafe {
+            let low = _mm512_castps256_ps512(_mm512_cvtpd_ps(sums[0]));
+            [cast(_mm512_insertf32x8::<1>(low, _mm512_cvtpd_ps(sums[1]))), _mm512_setzero_pd()]
+        }
+    }
+
+    #[inline(always)]
+    fn mark<O: Float>(
         self,
         mut sums: Self::Totals,
         (gaps, are_kept): (Self::Gaps, bool),
-        to: *mut O,
-        count: usize,
-    ) {
+    ) -> Self::Totals {
         let kept = gaps & u16::from(are_kept).wrapping_neg();
         // SAFETY: as above.
         unsafe {
             if size_of::<O>() == 4 {
-                let low = _mm512_castps256_ps512(_mm512_cvtpd_ps(sums[0]));
-                let sums = _mm512_insertf32x8::<1>(low, _mm512_cvtpd_ps(sums[1]));
-                let gaps = kept | _mm512_fpclass_ps_mask::<NAN_OR_UNSEEN>(sums);
-                let sums = _mm512_mask_mov_ps(sums, gaps, _mm512_set1_ps(f32::MISSING));
-                return _mm512_mask_storeu_ps(to.cast(), first(count), sums);
+                let gaps = kept | _mm512_fpclass_ps_mask::<NAN_OR_UNSEEN>(cast(sums[0]));
+                let missing = _mm512_set1_ps(f32::MISSING);
+                return [cast(_mm512_mask_mov_ps(cast(sums[0]), gaps, missing)), sums[1]];
             }
             for (sums, kept) in sums.iter_mut().zip(halves(kept)) {
                 let gaps = kept | _mm512_fpclass_pd_mask::<NAN_OR_UNSEEN>(*sums);
                 *sums = _mm512_mask_mov_pd(*sums, gaps, _mm512_set1_pd(f64::MISSING));
             }
-            self.store(sums, to.cast(), count);
+            sums
         }
     }
 }
@@ -190,9 +203,9 @@ impl Lanes for Avx2 {
     }
 
     #[inline(always)]
-    unsafe fn store(self, totals: Self::Totals, to: *mut f64, count: usize) {
+    unsafe fn store<F: Float>(self, cells: Self::Totals, to: *mut F, count: usize) {
         // SAFETY: as above.
-        unsafe { write(totals, to, count) }
+        unsafe { write(cells, to, count) }
     }
 
     #[inline(always)]
@@ -219,28 +232,49 @@ impl Lanes for Avx2 {
     }
 
     #[inline(always)]
-    unsafe fn write<O: Float>(
+    fn round<O: Float>(self, sums: Self::Totals) -> Self::Totals {
+        if size_of::<O>() == 8 {
+            return sums;
+        }
+        // SAFETY: as above.
+        unsafe {
+            let sums = _mm256_set_m128(_mm256_cvtpd_ps(sums[1]), _mm256_cvtpd_ps(sums[0]));
+            [cast(sums), _mm256_setzero_pd()]
+        }
+    }
+
+    #[inline(always)]
+    fn are_plain<O: Float>(self, first: Self::Totals, last: Self::Totals) -> bool {
+        // SAFETY: as above.
+        size_of::<O>() == 4
+            && unsafe {
+                let unseen = _mm256_cmpeq_epi32(cast(first[0]), cast([-0.0f32; 8]));
+                let exponent = cast([f32::INFINITY; 8]);
+                let wild = _mm256_cmpeq_epi32(_mm256_and_si256(cast(last[0]), exponent), exponent);
+                _mm256_movemask_ps(cast(_mm256_or_si256(unseen, wild))) == 0
+            }
+    }
+
+    #[inline(always)]
+    fn mark<O: Float>(
         self,
         mut sums: Self::Totals,
         (gaps, are_kept): (Self::Gaps, bool),
-        to: *mut O,
-        count: usize,
-    ) {
+    ) -> Self::Totals {
         // SAFETY: as above.
         unsafe {
             let kept = _mm256_and_ps(gaps, cast([-i32::from(are_kept); 8]));
             if size_of::<O>() == 4 {
-                let sums = _mm256_set_m128(_mm256_cvtpd_ps(sums[1]), _mm256_cvtpd_ps(sums[0]));
-                let unseen = cast(_mm256_cmpeq_epi32(cast(sums), cast([-0.0f32; 8])));
+                let cells = cast(sums[0]);
+                let unseen = cast(_mm256_cmpeq_epi32(cast(cells), cast([-0.0f32; 8])));
                 let gaps = _mm256_or_ps(
                     _mm256_or_ps(unseen, kept),
-                    _mm256_cmp_ps::<_CMP_UNORD_Q>(sums, sums),
+                    _mm256_cmp_ps::<_CMP_UNORD_Q>(cells, cells),
                 );
-                return write(
-                    _mm256_blendv_ps(sums, _mm256_set1_ps(f32::MISSING), gaps),
-                    to,
-                    count,
-                );
+                return [
+                    cast(_mm256_blendv_ps(cells, _mm256_set1_ps(f32::MISSING), gaps)),
+                    sums[1],
+                ];
             }
             for (sums, kept) in sums.iter_mut().zip(cast::<_, [__m128i; 2]>(kept)) {
                 let unseen = _mm256_cmpeq_epi64(cast(*sums), cast([-0.0f64; 4]));
@@ -248,7 +282,7 @@ impl Lanes for Avx2 {
                 let gaps = _mm256_or_pd(gaps, _mm256_cmp_pd::<_CMP_UNORD_Q>(*sums, *sums));
                 *sums = _mm256_blendv_pd(*sums, _mm256_set1_pd(f64::MISSING), gaps);
             }
-            write(sums, to, count);
+            sums
         }
     }
 }

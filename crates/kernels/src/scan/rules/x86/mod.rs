@@ -3,19 +3,20 @@
 
 mod lanes;
 
-use std::convert::identity;
+use std::{cell::Cell, convert::identity, mem::MaybeUninit};
+
+use bytemuck::zeroed;
 
 use self::lanes::Lanes;
 use super::{Block, FloatSum};
 use crate::{
     float::Float,
+    scan::strip::{STRIP, SWEEP_ROWS},
     simd::{Avx2, Avx512},
 };
 
-/// Rows of one chunk in a sweep. A tile's rows share the cache's sets, so more would evict each other.
-const ROWS: usize = 4;
-/// Rows of whole chunks in a sweep, which has the stack's work to save too.
-pub(super) const TREE_ROWS: usize = 8;
+/// The most rows of a subtree. Its sweeps need two totals between them, and the lane's stack none.
+pub(super) const TREE_ROWS: usize = 4 * SWEEP_ROWS;
 
 /// Whether it has scanned the block. The output must be at least as wide as the input.
 #[inline(never)]
@@ -24,13 +25,14 @@ pub(super) fn sum<I: Float, O: Float>(rule: FloatSum<I, O>, block: Block<FloatSu
     let (width, last) = (locals.len(), (rows - 1) * pitch);
     assert!(carries.len() == width && input.len() == last + width);
     assert!(output.as_ref().is_none_or(|output| output.len() == input.len()));
-    assert!(chunks == 1 || rows == TREE_ROWS);
+    assert!(width <= STRIP && (chunks == 1 || rows <= TREE_ROWS && rows.is_power_of_two()));
+    let mut third = MaybeUninit::<Totals>::uninit();
     let sweep = Sweep {
         rule,
         width,
         input: input.as_ptr(),
         output: output.map(<[O]>::as_mut_ptr),
-        locals: locals.as_mut_ptr(),
+        totals: [locals.as_mut_ptr(), third.as_mut_ptr().cast()],
         carries: carries.as_ptr(),
         start: if reverse { last as isize } else { 0 },
         step: if reverse { -(pitch as isize) } else { pitch as isize },
@@ -52,6 +54,9 @@ pub(super) fn sum<I: Float, O: Float>(rule: FloatSum<I, O>, block: Block<FloatSu
     true
 }
 
+#[repr(align(64))]
+struct Totals(#[expect(dead_code, reason = "it is used through a pointer")] [f64; STRIP]);
+
 /// A [`Block`] whose bounds have been checked.
 #[derive(Clone, Copy)]
 struct Sweep<I, O> {
@@ -59,7 +64,8 @@ struct Sweep<I, O> {
     width: usize,
     input: *const I,
     output: Option<*mut O>,
-    locals: *mut f64,
+    /// The local totals, which are those of a subtree's finished half or quarter, and its third quarter's.
+    totals: [*mut f64; 2],
     carries: *const f64,
     /// Where the next row starts, and the cells from there to the one after.
     start: isize,
@@ -83,37 +89,42 @@ impl<I: Float, O: Float> Sweep<I, O> {
     unsafe fn block<const WRITES: bool>(mut self, lanes: impl Lanes, rows: usize, chunks: usize) {
         // SAFETY: as the caller says.
         unsafe {
-            match chunks {
-                1 => {
-                    for _ in 0..rows / ROWS {
-                        self.rows::<1, ROWS, WRITES>(lanes);
-                    }
-                    for _ in 0..rows % ROWS {
-                        self.rows::<1, 1, WRITES>(lanes);
-                    }
+            if chunks == 1 {
+                for _ in 0..rows / SWEEP_ROWS {
+                    self.rows::<1, SWEEP_ROWS, WRITES>(lanes, None);
                 }
-                2 => self.rows::<2, 4, WRITES>(lanes),
-                4 => self.rows::<4, 2, WRITES>(lanes),
-                8 => self.rows::<8, 1, WRITES>(lanes),
-                _ => unreachable!("chunks make a subtree"),
+                for _ in 0..rows % SWEEP_ROWS {
+                    self.rows::<1, 1, WRITES>(lanes, None);
+                }
+                return;
+            }
+            for nth in 0..rows / SWEEP_ROWS {
+                match rows / chunks {
+                    1 => self.rows::<4, 1, WRITES>(lanes, Some(nth)),
+                    2 => self.rows::<2, 2, WRITES>(lanes, Some(nth)),
+                    4 => self.rows::<1, 4, WRITES>(lanes, Some(nth)),
+                    _ => unreachable!("a sweep has whole chunks"),
+                }
             }
         }
     }
 
-    /// Scans `LEN` rows of each of some chunks.
+    /// Scans `LEN` rows of each of some chunks. They are the `nth` sweep of a subtree, or else go on
+    /// with the open chunk.
     #[inline(always)]
     unsafe fn rows<const CHUNKS: usize, const LEN: usize, const WRITES: bool>(
         &mut self,
         lanes: impl Lanes,
+        nth: Option<usize>,
     ) {
         let (count, rest) = (lanes.count(), self.width % lanes.count());
         // SAFETY: as the caller says. These columns are within the width.
         unsafe {
-            for nth in 0..self.width / count {
-                self.columns::<CHUNKS, LEN, WRITES, _>(lanes, nth * count, count);
+            for column in (0..self.width / count).map(|it| it * count) {
+                self.columns::<CHUNKS, LEN, WRITES, _>(lanes, nth, column, count);
             }
             if rest > 0 {
-                self.columns::<CHUNKS, LEN, WRITES, _>(lanes, self.width - rest, rest);
+                self.columns::<CHUNKS, LEN, WRITES, _>(lanes, nth, self.width - rest, rest);
             }
         }
         self.start += (CHUNKS * LEN) as isize * self.step;
@@ -123,31 +134,35 @@ impl<I: Float, O: Float> Sweep<I, O> {
     unsafe fn columns<const CHUNKS: usize, const LEN: usize, const WRITES: bool, L: Lanes>(
         self,
         lanes: L,
+        nth: Option<usize>,
         column: usize,
         count: usize,
     ) {
-        let Self { rule, input, output, locals, carries, start, step, .. } = self;
-        // SAFETY: as the caller says. Only `count` lanes are read or written.
+        let Self { rule, input, output, totals, carries, start, step, .. } = self;
+        // SAFETY: as the caller says. Only `count` lanes are read or written, and no total is read
+        // before an earlier sweep has written it.
         unsafe {
             let at = |row: usize| (start + row as isize * step) as usize + column;
-            // Rows are often whole pages apart, and a load would then wait for each store before it.
-            let mut cells = [lanes.unseen(); TREE_ROWS];
-            for (row, cells) in cells[..CHUNKS * LEN].iter_mut().enumerate() {
-                *cells = lanes.load(input.add(at(row)), count);
+            let (first, third) = (totals[0].add(column), totals[1].add(column));
+            let mut carry = lanes.load(carries.add(column), count);
+            let open = if nth.is_none() { lanes.load(first, count) } else { lanes.unseen() };
+            if nth > Some(0) {
+                carry = lanes.add(carry, lanes.load(first, count));
             }
-            let open = lanes.load(locals.add(column), count);
+            if nth == Some(3) {
+                carry = lanes.add(carry, lanes.load(third, count));
+            }
+            // Rows are often whole pages apart, and a load would wait for each store before it.
+            let sums = [const { Cell::new(zeroed::<L::Totals>()) }; SWEEP_ROWS];
             // Each of these scans a subtree from some chunk on, given its carry, and gives its total.
             let one = identity(
                 #[inline(always)]
                 |chunk: usize, carry| {
-                    let mut local = if chunk == 0 { open } else { lanes.unseen() };
+                    let mut local = open;
                     for row in (0..LEN).map(|nth| chunk * LEN + nth) {
-                        let (terms, gaps) = lanes.terms(cells[row], rule.gap);
-                        local = lanes.add(local, terms);
-                        if WRITES {
-                            let to = output.unwrap_unchecked().add(at(row));
-                            lanes.write(lanes.add(carry, local), (gaps, rule.keep_gaps), to, count);
-                        }
+                        let cells = lanes.load(input.add(at(row)), count);
+                        local = lanes.add(local, lanes.terms(cells, rule.gap).0);
+                        sums[row].set(lanes.round::<O>(lanes.add(carry, local)));
                     }
                     local
                 },
@@ -156,18 +171,34 @@ impl<I: Float, O: Float> Sweep<I, O> {
                 #[inline(always)]
                 |chunk, carry| pair(lanes, one, 1, chunk, carry),
             );
-            let four = identity(
-                #[inline(always)]
-                |chunk, carry| pair(lanes, two, 2, chunk, carry),
-            );
-            let carry = lanes.load(carries.add(column), count);
             let total = match CHUNKS {
                 1 => one(0, carry),
                 2 => two(0, carry),
-                4 => four(0, carry),
-                _ => pair(lanes, four, 4, 0, carry),
+                _ => pair(lanes, two, 2, 0, carry),
             };
-            lanes.store(total, locals.add(column), count);
+            match nth {
+                Some(1) => lanes.store(lanes.add(lanes.load(first, count), total), first, count),
+                Some(2) => lanes.store(total, third, count),
+                Some(3) => {
+                    let half = lanes.add(lanes.load(third, count), total);
+                    lanes.store(lanes.add(lanes.load(first, count), half), first, count);
+                }
+                _ => lanes.store(total, first, count),
+            }
+            if !WRITES {
+                return;
+            }
+            let output = output.unwrap_unchecked();
+            let sums = &sums[..CHUNKS * LEN];
+            if rule.keep_gaps || !lanes.are_plain::<O>(sums[0].get(), sums[sums.len() - 1].get()) {
+                for (row, sums) in sums.iter().enumerate() {
+                    let (_, gaps) = lanes.terms(lanes.load(input.add(at(row)), count), rule.gap);
+                    sums.set(lanes.mark::<O>(sums.get(), (gaps, rule.keep_gaps)));
+                }
+            }
+            for (row, sums) in sums.iter().enumerate() {
+                lanes.store(sums.get(), output.add(at(row)), count);
+            }
         }
     }
 }
