@@ -21,6 +21,11 @@ pub trait Workers: Send + Sync + 'static {
     fn disks(&self) -> usize;
     /// Queues a task that keeps a core busy.
     fn spawn_compute(&self, share: Share, task: Task);
+    /// Whether a computing task had better end now than go on for another millisecond, since another
+    /// job or work that other nodes await is queued.
+    fn is_core_wanted(&self, _share: Share) -> bool {
+        true
+    }
     /// Starts a task that mostly waits for the disk, and asks little of it.
     fn spawn_io(&self, task: Task);
     /// Queues a task that may keep a disk busy for a few milliseconds, such as a large write. Each

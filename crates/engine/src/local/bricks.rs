@@ -16,6 +16,9 @@ use crate::wire::RimOrder;
 
 /// Tiles in one turn on a core. A small job never waits longer than that, about a millisecond.
 pub const STEP_TILES: usize = 12;
+/// A turn goes on for up to so many times as long while no other job wants the core. Ending one wakes
+/// two threads, which in a virtual machine costs as much as a tile.
+const LONGEST_TURN: usize = 4;
 /// The tiles, the state and the bytes read ahead that one producer holds.
 pub const PRODUCER_BYTES: u64 = 6 << 20;
 
@@ -161,8 +164,8 @@ impl LocalNode {
         let mut more = true;
         while more {
             poll_fn(|context| producer.poll_ready(context)).await?;
+            let mut tiles = self.turn(STEP_TILES, account);
             let step = draft.pack(move |packer| {
-                let mut tiles = 0..STEP_TILES;
                 while more && packer.has_room() && tiles.next().is_some() {
                     more = producer.advance(packer)?;
                 }
@@ -174,6 +177,14 @@ impl LocalNode {
         drop(producer);
         let (entry, size) = draft.finish(key, total_hashes.clone(), held).await?;
         Ok((entry, size, total_hashes))
+    }
+
+    /// Counts the tiles of a turn on a core, which can end after each `few` of them.
+    fn turn(&self, few: usize, account: &Account) -> impl Iterator<Item = usize> + use<> {
+        let (workers, share) = (self.platform.workers.clone(), account.share);
+        let goes_on =
+            move |&done: &usize| done < few || done % few > 0 || !workers.is_core_wanted(share);
+        (0..LONGEST_TURN * few).take_while(goes_on)
     }
 
     /// Advances some work that writes nothing to its end, a turn on a core at a time.
@@ -189,8 +200,8 @@ impl LocalNode {
         let mut more = true;
         while more {
             poll_fn(|context| poll_ready(&mut state, context)).await?;
+            let mut tiles = self.turn(2 * STEP_TILES, account);
             let step = self.store.step(account, move || -> Result<_> {
-                let mut tiles = 0..2 * STEP_TILES;
                 while more && tiles.next().is_some() {
                     more = advance(&mut state)?;
                 }

@@ -31,6 +31,16 @@ impl<T> FairQueue<T> {
         tasks.awaited.pop_front().or_else(|| tasks.other.pop_front())
     }
 
+    /// Whether any task is waiting, other than this share's job's ordinary ones.
+    pub fn has_rival(&self, share: Share) -> bool {
+        self.0.claimants.iter().any(|user| {
+            let mut jobs = user.queue.claimants.iter().filter(|job| job.waiting > 0);
+            jobs.any(|job| {
+                (user.id, job.id) != (share.user, share.job) || !job.queue.awaited.is_empty()
+            })
+        })
+    }
+
     pub fn charge(&mut self, share: Share, time: Duration) {
         let time = if share.priority.is_medium() { time / MEDIUM_SHARES } else { time };
         self.0.charge(share.user, time, |jobs| jobs.charge(share.job, time, |_| {}));
@@ -168,6 +178,20 @@ mod tests {
         assert_eq!(run(&mut queue, 1), "b");
         add(&mut queue, 2, 2, ('b', 3), 1);
         assert_eq!(run(&mut queue, 4), "aaab");
+    }
+
+    #[test]
+    fn only_other_jobs_and_awaited_tasks_are_rivals() {
+        let own = Share { user: 1, job: 1, priority: Large };
+        for rival in [Share { user: 2, ..own }, Share { job: 2, ..own }, own.with(LargeAwaited)] {
+            let mut queue = Queue::new();
+            add(&mut queue, 1, 1, ('a', 1), 5);
+            assert!(!queue.has_rival(own));
+            queue.push(rival, ('r', 1));
+            assert!(queue.has_rival(own));
+            assert_eq!(queue.pop().unwrap().0, rival);
+            assert!(!queue.has_rival(own));
+        }
     }
 
     #[test]

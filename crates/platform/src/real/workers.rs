@@ -138,6 +138,10 @@ impl Workers for Threads {
         pool.spawn(share, task);
     }
 
+    fn is_core_wanted(&self, share: Share) -> bool {
+        share.priority.is_small() || self.compute.state.lock().queue.has_rival(share)
+    }
+
     fn spawn_io(&self, task: Task) {
         let is_catalog = thread::current().name() == Some(CATALOG_THREAD);
         if is_catalog { &self.catalog_io } else { &self.io }.spawn(IO_SHARE, task);

@@ -24,6 +24,9 @@ const RESERVED_BYTES: u64 = 6 << 20;
 const MOST_STRETCHES: usize = 24;
 /// The same for a shard in a stripe, since each keeper has a pass for every member.
 const STRETCHES_IN_STEP: usize = 4;
+/// A large pass that reads alone joins stretches into reads of up to so many bytes, and has so many on
+/// their way. Each read wakes two threads, and costs the kernel little more than a short one.
+const LONE_READS: (u64, usize) = (2 << 20, 5);
 /// Work that has no voters asks for runs, of which so many of full length are on their way.
 const RUNS_AHEAD: usize = 2;
 /// If it is large, its runs are this many times shorter, so that they can be [throttled](halocline_platform::Throttle).
@@ -132,24 +135,40 @@ impl Window {
         if !self.has_more() {
             return;
         }
+        let joins = is_alone && !self.source.account.priority().is_small();
         let most = match &voters {
+            _ if joins => LONE_READS.1,
             Some(voters) if !voters.has_sound_holder() => MOST_STRETCHES,
             _ => self.reserved.1,
         };
         voters.inspect(|voters| voters.supply.preload_if_fast());
-        while let Some(bytes) =
-            self.unasked.front().filter(|_| self.coming.len() < most).map(|run| self.bytes(run))
-        {
+        while !self.unasked.is_empty() && self.coming.len() < most {
+            let (runs, bytes) = self.next_runs(if joins { LONE_READS.0 } else { 0 });
             let held = self.coming.iter().filter(|it| it.room.is_none());
             let (held, count) =
                 held.fold((0, 0), |(bytes, count), it| (bytes + it.bytes, count + 1));
             let fits = count == 0 || (held + bytes <= self.reserved.0 && count < self.reserved.1);
             let room = if fits { None } else { self.source.local.memory.spare_room(bytes) };
-            let Some(run) = self.unasked.pop_front_if(|_| fits || room.is_some()) else { break };
+            let Some(mut run) = self.unasked.pop_front_if(|_| fits || room.is_some()) else {
+                break;
+            };
+            run.tiles.extend(self.unasked.drain(..runs - 1).flat_map(|it| it.tiles));
             let (numbers, tiles) = (run.tiles.clone(), self.ask(run, is_alone));
             self.coming.push_back(Coming { numbers, tiles, bytes, room });
-            self.turn += 1;
+            self.turn += runs;
         }
+    }
+
+    /// How many of the next stretches fit in so many bytes, which is at least one, and their bytes.
+    fn next_runs(&self, most_bytes: u64) -> (usize, u64) {
+        let (mut count, mut bytes) = (0, 0);
+        for more in self.unasked.iter().map(|run| self.bytes(run)) {
+            if count > 0 && bytes + more >= most_bytes {
+                break;
+            }
+            (count, bytes) = (count + 1, bytes + more);
+        }
+        (count, bytes)
     }
 
     /// Fills it if nothing is on its way, and says whether that was so.
