@@ -50,8 +50,8 @@ def check_strips(
         depth, row = random.randrange(depths), random.randrange(rows)
         around = range(max(0, row - 1), min(rows, row + 2))
         strip = {"time": range(times), "depth": range(depth, depth + 1), "lon": range(columns)}
-        expected = due(_read(cluster, source, strip | {"lat": around}))[..., around.index(row), :]
-        found = _read(cluster, output, strip | {"lat": range(row, row + 1)})[..., 0, :]
+        expected = due(read(cluster, source, strip | {"lat": around}))[..., around.index(row), :]
+        found = read(cluster, output, strip | {"lat": range(row, row + 1)})[..., 0, :]
         # Sums are made in another order, and may cancel.
         tolerance = 1e-6 * np.nanmax(np.abs(expected), initial=0)
         np.testing.assert_allclose(found, expected, rtol=0, atol=tolerance)
@@ -62,7 +62,7 @@ def check_strips(
     return compared
 
 
-def _read(cluster: Cluster, array: dict[str, Any], box: dict[str, range]) -> Cells:
+def read(cluster: Cluster, array: dict[str, Any], box: dict[str, range]) -> Cells:
     first, *rest = (box[dim] for dim in array["dims"])
     route, cells = f"arrays/{array['name']}/cells?version={array['version']}&box=", bytearray()
     for start in range(0, len(first), TIMES_A_READ):

@@ -6,6 +6,7 @@ import shlex
 from dataclasses import dataclass
 from pathlib import Path
 
+from .everyday import EVERYDAY_JOBS
 from .faults import FAULTS
 from .jobs import JOBS, MAIN_JOBS
 
@@ -79,7 +80,7 @@ def parse() -> Options:
     add(
         "--jobs",
         nargs="+",
-        choices=[*JOBS, DAY, UPKEEP],
+        choices=[*JOBS, *EVERYDAY_JOBS, DAY, UPKEEP],
         default=list(MAIN_JOBS),
         help="what to time",
     )

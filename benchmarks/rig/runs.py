@@ -9,6 +9,7 @@ from pathlib import Path
 
 from . import usage
 from .cluster import Cluster, started
+from .everyday import EVERYDAY_JOBS
 from .faults import striking
 from .jobs import JOBS, SHORT_FILL, Job, Json
 from .network import Link
@@ -42,7 +43,7 @@ def measure(build: Path, job: str, seed: int, links: list[Link], options: Option
             with _conditions(cluster, options):
                 figures, details = time_upkeep(cluster, source, seed), source
         else:
-            figures, details = _time_job(cluster, source, JOBS[job], options)
+            figures, details = _time_job(cluster, source, (JOBS | EVERYDAY_JOBS)[job], options)
     return Run(job, str(build), seed, figures, details)
 
 
