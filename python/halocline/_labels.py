@@ -21,7 +21,7 @@ from ._upload import Source
 from .errors import Invalid
 
 #: The cluster's limit on the values in a plan. More are not worth computing to have them refused.
-INLINE_BYTES = 1 << 20
+INLINE_BYTES = 64 << 20
 #: What to do about a cell outside the valid range, in `put` and in a plan.
 CHOOSE = "give valid_range=False to keep such cells, or valid_range=True to make them NaN"
 STORE = (

@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+import base64
 from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 import xarray as xr
+from numpy.typing import NDArray
 
 from ._builder import Builder
 from ._labels import encode_coord
@@ -18,6 +20,8 @@ from .errors import Invalid
 if TYPE_CHECKING:
     from .plan import Plan
 
+FEW_INDICES = 1024
+
 
 def take(plan: Plan, indexers: Mapping[str, Any], near: Mapping[str, Any] | None) -> Plan:
     """Takes lists of indices, or with `near` of labels. DataArrays on one dimension are points."""
@@ -26,13 +30,13 @@ def take(plan: Plan, indexers: Mapping[str, Any], near: Mapping[str, Any] | None
         for dim, given in lists.items():
             if given.dtype.kind == "b":
                 plan = fitted(plan, given.rename({to: dim}) if to != dim else given, dim)
-                indices[dim] = np.flatnonzero(given.values).tolist()
+                indices[dim] = _written(np.flatnonzero(given.values))
             elif near is not None:
                 labels.append(encode_coord(dim, xr.Variable(to, _alike(given.values))))
             elif given.size and given.dtype.kind not in "iu":
                 raise Invalid(f"isel takes whole numbers, not {given.dtype}; use sel for labels")
             else:
-                indices[dim] = given.values.tolist()
+                indices[dim] = _written(given.values)
         rule = {**near, "tolerance": label(near["tolerance"])} if near else {}
         found = {"labels": labels, **rule} if labels else {}
         plan = plan._then("take", indices=indices, **found, points=to)
@@ -40,6 +44,13 @@ def take(plan: Plan, indexers: Mapping[str, Any], near: Mapping[str, Any] | None
             if to not in lists and given.dtype.kind != "b":
                 plan = with_coords_of(plan, given)
     return plan
+
+
+def _written(indices: NDArray[Any]) -> list[int] | str:
+    """A long list goes as its bytes, which take far less time and memory to parse."""
+    if len(indices) <= FEW_INDICES or indices.max() > np.iinfo(np.int64).max:
+        return list(indices.tolist())
+    return base64.b64encode(indices.astype("<i8").tobytes()).decode()
 
 
 def by_dimension(indexers: Mapping[str, Any]) -> dict[str, dict[str, xr.DataArray]]:

@@ -367,9 +367,9 @@ REFUSED: dict[str, Call] = {
     "at most 6": lambda x: x.polyfit("time", 7).polyfit_coefficients,
     "must rise": lambda x: x.groupby_bins("lat", [3, 1]).sum(),
     "cells at once, past the limit": lambda x: x.expand_dims(member=1000).median(),
-    "at most 65536 results": lambda x: halocline.histogram(x, bins=np.arange(40_000)),
+    "bins are past the limit": lambda x: halocline.histogram(x, x, bins=[np.arange(1100)] * 2),
     "past the limit of 1 PiB": lambda x: x.expand_dims(member=1 << 39),
-    "past the limit of 4 MiB": lambda x: x.pad(lon=1 << 40),
+    "pad: this lists something for each": lambda x: x.pad(lon=1 << 40),
 }
 
 

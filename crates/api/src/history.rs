@@ -5,13 +5,15 @@
 
 use halocline_catalog::{Catalog, Version};
 use halocline_core::{Attrs, ErrorKind, Result, is_unnamed, parse_stored_json};
-use halocline_planner::describe;
+use halocline_planner::{describe, needs_labels};
 use serde::{Deserialize, Serialize};
 
-use crate::model::Origin;
+use crate::{blocking, model::Origin};
 
 /// The most text that a description keeps about earlier jobs. The oldest lines go first.
 const EARLIER_BYTES: usize = 4096;
+/// A version keeps its description for good, so a longer one has its steps only as a line of history.
+const STEPS_BYTES: usize = 2 << 20;
 const LEFT_OUT: &str = "halocline: ...";
 
 /// A job's description, as the catalog keeps it.
@@ -95,8 +97,27 @@ pub async fn description(
     if let Some(last) = too_old {
         earlier.splice(..=last, [LEFT_OUT.to_owned()]);
     }
-    let description = Description { origin, earlier, changes_archive, succeeds_sibling };
-    Ok(serde_json::to_string(&description).expect("plain data always serialises"))
+    let is_plain = !matches!(&origin, Origin::Derive { steps, .. } if needs_labels(steps));
+    let mut description = Description { origin, earlier, changes_archive, succeeds_sibling };
+    let name = output.name.to_owned();
+    let mut write = move || {
+        let mut text = description.text();
+        if text.len() > STEPS_BYTES {
+            description.earlier.extend(own_line(&name, &description.origin));
+            if let Origin::Derive { steps, steps_left_out, .. } = &mut description.origin {
+                (*steps, *steps_left_out) = (Vec::new(), true);
+                text = description.text();
+            }
+        }
+        text
+    };
+    Ok(if is_plain { write() } else { blocking(write).await })
+}
+
+impl Description {
+    fn text(&self) -> String {
+        serde_json::to_string(self).expect("plain data always serialises")
+    }
 }
 
 /// Adds a line for each job that led to a version, after any history that came with the data.
@@ -116,8 +137,14 @@ fn lines(Version { name, description, .. }: &Version) -> Vec<String> {
     let Ok(Description { origin, mut earlier, .. }) = parse_stored_json(description) else {
         return Vec::new();
     };
-    let Origin::Derive { source, version, steps, .. } = origin else { return earlier };
-    let name = if is_unnamed(name) { "result" } else { name };
-    earlier.push(format!("halocline: {name} = {}", describe(&source, version, &steps)));
+    earlier.extend(own_line(name, &origin));
     earlier
+}
+
+fn own_line(name: &str, origin: &Origin) -> Option<String> {
+    let Origin::Derive { source, version, steps, steps_left_out: false } = origin else {
+        return None;
+    };
+    let name = if is_unnamed(name) { "result" } else { name };
+    Some(format!("halocline: {name} = {}", describe(source, *version, steps)))
 }

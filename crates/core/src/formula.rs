@@ -1,11 +1,11 @@
 //! What one stage computes: operations that are fused, so that only the last one's cells are stored.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blocks, DType, Gather, Layout, LineKind, Lines, Map, Reduce, Region, Run, Scan, Stencil,
+    Blocks, DType, Gather, Layout, LineKind, Lines, Link, Map, Reduce, Region, Run, Scan, Stencil,
     StencilKind, Table,
 };
 
@@ -59,6 +59,8 @@ pub enum Action {
     Blocks(Blocks),
     /// A user's program, for the same cell of each input.
     Run(Run),
+    /// Many functions of the same cell of each input, of which the last is the result.
+    Chain(Arc<[Link]>),
 }
 
 /// An array on the replicas' disks.
@@ -112,11 +114,20 @@ impl Formula {
         self.operators.iter().filter_map(stored).collect()
     }
 
-    /// The stored arrays that it gathers from, each with a box that it takes.
-    pub fn tables(&self) -> impl Iterator<Item = (Stored, Region)> {
-        self.operators.iter().filter_map(|operator| match &operator.action {
-            Action::Gather(gather @ Gather { table: Table::Stored(stored), .. }) => {
-                Some((*stored, gather.project(&operator.wanted)))
+    /// The stored arrays that it gathers from.
+    pub fn tables(&self) -> BTreeSet<Stored> {
+        let stored = |operator: &Operator| match operator.action {
+            Action::Gather(Gather { table: Table::Stored(stored), .. }) => Some(stored),
+            _ => None,
+        };
+        self.operators.iter().filter_map(stored).collect()
+    }
+
+    /// The box that each of its gathers takes of a stored array.
+    pub fn taken_of(&self, table: Stored) -> impl Iterator<Item = Region> {
+        self.operators.iter().filter_map(move |operator| match &operator.action {
+            Action::Gather(gather) if gather.table == Table::Stored(table) => {
+                Some(gather.project(&operator.wanted))
             }
             _ => None,
         })
@@ -144,9 +155,11 @@ impl Operator {
     pub fn reads(&self) -> Region {
         let along = |axis, cells: Range<u64>| self.wanted.with(axis, cells);
         match &self.action {
-            Action::Read(_) | Action::Gather(_) | Action::Map(_) | Action::Run(_) => {
-                self.wanted.clone()
-            }
+            Action::Read(_)
+            | Action::Gather(_)
+            | Action::Map(_)
+            | Action::Chain(_)
+            | Action::Run(_) => self.wanted.clone(),
             &Action::Scan(Scan { axis, reverse, .. }) => {
                 let (whole, wanted) = (&self.domain.0[axis], &self.wanted.0[axis]);
                 along(axis, if reverse { wanted.start..whole.end } else { whole.start..wanted.end })

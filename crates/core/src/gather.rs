@@ -99,9 +99,11 @@ impl Index {
                 let spans = self.runs(outer, cells).map(|run| run.span(cells));
                 spans.reduce(hull).expect("a region has cells")
             }
-            Self::Lookup { .. } => {
-                let places = self.places(cells).into_iter();
-                places.map(|at| at..at + 1).reduce(hull).expect("a region has cells")
+            Self::Lookup { axis, start, ref places } => {
+                let own = &cells.0[axis];
+                let places =
+                    places[(own.start - start) as usize..(own.end - start) as usize].iter();
+                places.map(|&at| at..at + 1).reduce(hull).expect("a region has cells")
             }
         }
     }

@@ -23,6 +23,7 @@ mod labels;
 mod layout;
 pub mod limits;
 mod lines;
+mod lists;
 mod map;
 mod outline;
 mod packing;
@@ -41,6 +42,7 @@ mod schema;
 mod stencil;
 mod step;
 mod stored_json;
+mod strides;
 mod stripe;
 mod tree;
 mod weight;
@@ -58,8 +60,10 @@ pub use key::{Key, Keys};
 pub use labels::{Attrs, Coord, CoordValues, Labels, drop_ranges};
 pub use layout::{Cut, Layout, TILE_CELLS, Tiling};
 pub use lines::{Binning, Closed, LineKind, Lines, Pools, QuantileMethod};
-pub use map::{Function, Map, Scalar};
+pub use lists::Lists;
+pub use map::{Function, Link, Map, Scalar};
 pub use packing::Packing;
+pub use pieces::in_pieces;
 pub use placement::Placement;
 pub use program::{Field, Op, Program, Stage};
 pub use protect::Protect;
@@ -72,8 +76,8 @@ pub use scan::{Scan, ScanKind};
 pub use schema::{Schema, check_name, is_unnamed, unnamed};
 pub use stencil::{Compensation, Edge, Layer, LayerAction, Reach, Stencil, StencilKind, Variance};
 pub use step::{
-    Apply, BinKey, Bins, Coarsen, Interp, InterpMethod, Pad, PadMode, Polyfit, Quantile, Regrid,
-    RollingExp, RunProgram, Take, Transform, Weighted,
+    Apply, BinKey, Bins, Coarsen, Indices, Interp, InterpMethod, Pad, PadMode, Polyfit, Quantile,
+    Regrid, RollingExp, RunProgram, Take, Transform, Weighted,
 };
 pub use step::{
     Binary, Cells, IndexRange, Integral, Label, LabelRange, Literal, Lookup, Method, Missing,

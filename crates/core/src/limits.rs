@@ -28,15 +28,23 @@ pub const ATTRIBUTE_VALUES: usize = 1 << 18;
 /// Bytes of changed labels that a plan's steps keep for later steps.
 pub const KEPT_LABEL_BYTES: u64 = 128 << 20;
 /// Steps in one request.
-pub const STEPS: usize = 256;
+pub const STEPS: usize = 4096;
 /// Stored arrays that one request reads.
-pub const SOURCES: usize = 16;
+pub const SOURCES: usize = 256;
 /// Operations that a request's steps become.
-pub const NODES: usize = 1024;
+pub const NODES: usize = 8192;
+/// Those of them that are no functions of cells, and those of one stage once it has its chains.
+pub const HEAVY_NODES: usize = 1024;
 /// Bytes of the arrays that come with a request, and of their labels.
-pub const VALUES_BYTES: usize = 1 << 20;
-/// Bytes of a job's formulas, with the values, coordinates and groups in them.
+pub const VALUES_BYTES: usize = 64 << 20;
+/// Bytes of a job's formulas, without their long [lists](crate::Lists).
 pub const PROGRAM_BYTES: u64 = 4 << 20;
+/// Bytes of those lists in memory.
+pub const LIST_BYTES: u64 = 256 << 20;
+/// Bytes of the same once they are packed, which must fit in a message.
+pub const PACKED_LIST_BYTES: u64 = 80 << 20;
+/// Cells along an axis for each of which a step lists a position, a group or a place.
+pub const LISTED_CELLS: u64 = 1 << 24;
 /// Cells in a rolling window, and in a shift.
 pub const WINDOW: u64 = 1 << 14;
 /// Weights of a stencil.
@@ -48,9 +56,7 @@ pub const TAKEN_BYTES: u64 = 1 << 30;
 /// Cells of a line that is needed whole, as for a quantile, or of all its pools.
 pub const LINE_CELLS: u64 = 1 << 24;
 /// Results of one such line.
-pub const LINE_RESULTS: u64 = 1 << 16;
-/// Results of one line of a user's function.
-pub const FUNCTION_RESULTS: u64 = 1 << 22;
+pub const LINE_RESULTS: u64 = 1 << 22;
 /// The degree of a fitted polynomial.
 pub const DEGREE: usize = 6;
 /// Bytes of a result that has no name.

@@ -16,6 +16,15 @@ pub struct Map {
     pub constants: Vec<Option<Scalar>>,
 }
 
+/// One function of a [chain](crate::Action::Chain).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Link {
+    /// What it does.
+    pub map: Map,
+    /// The places of its inputs among the chain's inputs, followed by its links.
+    pub inputs: Vec<usize>,
+}
+
 /// One cell's little-endian bytes, followed by zeros.
 pub type Scalar = [u8; 8];
 

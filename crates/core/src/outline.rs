@@ -51,6 +51,7 @@ impl Action {
     fn revision(&self) -> u32 {
         match self {
             Self::Map(map) => map.revision(),
+            Self::Chain(links) => links.iter().map(|link| link.map.revision()).sum(),
             Self::Stencil(stencil) => stencil.revision(),
             Self::Read(_)
             | Self::Gather(_)

@@ -10,15 +10,17 @@ const LARGEST: usize = 256 << 10;
 /// Fewer bytes than this are not worth a piece of their own.
 const SMALLEST: usize = 4 << 10;
 
+/// Any bytes, in pieces that the catalog can keep.
+pub fn in_pieces(bytes: &Bytes) -> Vec<Bytes> {
+    bytes.chunks(LARGEST).map(|piece| bytes.slice_ref(piece)).collect()
+}
+
 impl Labels {
     /// The [stored form](Self::encode), in pieces. A long coordinate's values start a piece, and
     /// their unfinished end is cut into aligned runs, which merge as they fill.
     pub fn pieces(&self, schema: &Schema) -> Result<Vec<Bytes>> {
         let (mut rest, mut pieces) = (Bytes::from(self.encode(schema)?), Vec::new());
-        let mut take = |rest: &mut Bytes, len: usize| {
-            let taken = rest.split_to(len);
-            pieces.extend(taken.chunks(LARGEST).map(|piece| taken.slice_ref(piece)));
-        };
+        let mut take = |rest: &mut Bytes, len: usize| pieces.extend(in_pieces(&rest.split_to(len)));
         for coord in &self.coords {
             if let CoordValues::Numbers(_, values) = &coord.values
                 && values.len() >= SMALLEST

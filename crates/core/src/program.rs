@@ -91,8 +91,7 @@ impl Program {
     /// The smallest box of a source that holds all the cells that are read, and all work on its grid.
     pub fn reads(&self, source: usize) -> Option<Region> {
         let boxes = self.stages.iter().filter_map(Stage::formula).flat_map(|formula| {
-            let taken = formula.tables().filter(|(table, _)| *table == Stored::Source(source));
-            let taken = taken.map(|(_, cells)| cells);
+            let taken = formula.taken_of(Stored::Source(source));
             let is_on_grid = formula.grid == source && formula.layout.is_none();
             taken.chain(is_on_grid.then(|| formula.extent()))
         });

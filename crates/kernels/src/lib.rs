@@ -33,7 +33,7 @@ pub use float::canonicalise;
 pub use gather::gather;
 pub use generate::Generator;
 pub use lines::{LineKernel, line_pairs};
-pub use map::{Named, Types, map};
+pub use map::{ChainKernel, Named, Types, map};
 pub use reduce::{Reducer, Tally};
 pub use scan::{Lane, Overflow, Scanner};
 pub use simd::Width;

@@ -4,10 +4,10 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use halocline_core::{Action, Formula, Layout, Region, Tiling};
-use halocline_kernels::{BlockKernel, LineKernel};
+use halocline_kernels::{BlockKernel, ChainKernel, LineKernel};
 
 use crate::{
-    Halo, OnPause, Pass, ScanStart, Table, TileSource,
+    Halo, OnPause, Pass, ScanStart, Table, Tile, TileSource,
     maker::TileMaker,
     run::Runner,
     scan::{Lanes, scanner},
@@ -177,13 +177,17 @@ impl Builder {
             (Action::Lines(lines), Input::Nothing) => {
                 let len = this.domain.cells_over(lines.first_axis(cells)..cells.rank());
                 let types = this.inputs.iter().map(|&input| self.formula.operators[input].dtype);
-                TileMaker::Lines(LineKernel::new(lines, len as usize).into(), types.collect())
+                let kernel = LineKernel::new(lines, len as usize).into();
+                TileMaker::Lines { kernel, types: types.collect(), results: Tile::default() }
             }
             (Action::Blocks(blocks), Input::Nothing) => {
                 let input = self.formula.input_of(operator).dtype;
                 TileMaker::Blocks(BlockKernel::new(blocks, input, &this.domain).into())
             }
             (Action::Map(map), Input::Nothing) => TileMaker::Map(map.clone()),
+            (Action::Chain(links), Input::Nothing) => {
+                TileMaker::Chain(ChainKernel::new(links, this.inputs.len()))
+            }
             (Action::Scan(scan), Input::Scan(start)) => {
                 let is_goal = operator == self.last && matches!(self.goal, Goal::Total);
                 extent.is_totalled = is_goal || start.wants_total;
@@ -266,7 +270,7 @@ fn shared_axes(formula: &Formula, operator: usize) -> Vec<usize> {
     let is_shared = |&axis: &usize| {
         guides.iter().all(|&guide| match &formula.operators[guide].action {
             Action::Gather(gather) => gather.axes().all(|followed| followed != Some(axis)),
-            action => matches!(action, Action::Map(_)),
+            action => matches!(action, Action::Map(_) | Action::Chain(_)),
         })
     };
     (0..lines.first_axis(&root.domain)).filter(is_shared).collect()

@@ -3,8 +3,10 @@
 use std::task::{Poll, ready};
 
 use bytes::Bytes;
-use halocline_core::{DType, Function, Map, Operator, Region, Result, copy_cells, error};
-use halocline_kernels::{BlockKernel, LineKernel};
+use halocline_core::{
+    Action, DType, Error, Function, Map, Operator, Region, Result, copy_cells, error,
+};
+use halocline_kernels::{BlockKernel, ChainKernel, LineKernel};
 
 use crate::{FinishedScan, Table, Tile, TileSource, run::Runner, scan::Lanes, stencil::Windows};
 
@@ -13,10 +15,16 @@ pub enum TileMaker {
     Read(Box<dyn TileSource>),
     Gather(Table),
     Map(Map),
+    Chain(ChainKernel),
     Scan(Lanes),
     Stencil(Box<Windows>),
-    /// With the type of each input.
-    Lines(Box<LineKernel>, Vec<DType>),
+    Lines {
+        kernel: Box<LineKernel>,
+        /// That of each input.
+        types: Vec<DType>,
+        /// All the results of some lines, if they fill several tiles.
+        results: Tile,
+    },
     Blocks(Box<BlockKernel>),
     Run(Box<Runner>),
     /// A reduction's results, in boxes.
@@ -55,10 +63,26 @@ impl TileMaker {
             Self::Map(map) => apply(map, operator, inputs, output)?,
             Self::Run(runner) => ready!(runner.make(operator, inputs, output))?,
             Self::Stencil(windows) => ready!(windows.make(operator, inputs, output))?,
-            Self::Lines(kernel, types) => {
+            Self::Chain(kernel) => {
+                let cells = Vec::from_iter(inputs.iter().map(|input| &input.cells[..]));
+                let made = kernel.run(&cells, &mut output.cells);
+                made.map_err(|(link, place)| misfit(&link.map, operator, &output.region, place))?;
+            }
+            Self::Lines { kernel, types, results } => {
+                let Action::Lines(lines) = &operator.action else { unreachable!("it has lines") };
                 let inputs =
                     types.iter().zip(inputs).map(|(&dtype, it)| (dtype, &it.region, &it.cells[..]));
-                kernel.run(&Vec::from_iter(inputs), operator.dtype, &mut output.cells);
+                let (inputs, all) = (Vec::from_iter(inputs), lines.makes(&output.region));
+                if all == output.region {
+                    kernel.run(&inputs, operator.dtype, &mut output.cells);
+                } else {
+                    if results.region != all {
+                        results.reset(all.clone(), operator.dtype);
+                        kernel.run(&inputs, operator.dtype, &mut results.cells);
+                    }
+                    let size = operator.dtype.size();
+                    copy_cells((&all, &results.cells), (&output.region, &mut output.cells), size);
+                }
             }
             Self::Blocks(kernel) => {
                 kernel.run(&inputs[0].region, &inputs[0].cells, &mut output.cells)
@@ -77,22 +101,26 @@ impl TileMaker {
 
 fn apply(map: &Map, operator: &Operator, inputs: &[&Tile], output: &mut Tile) -> Result<()> {
     let cells: Vec<&[u8]> = inputs.iter().map(|input| &input.cells[..]).collect();
-    halocline_kernels::map(map, &cells, &mut output.cells).map_err(|place| {
-        let (cell, dtype) = (operator.index_of(&output.region.point(place as u64)), operator.dtype);
-        match map.function {
-            Function::Unrounded => error!(
-                Invalid,
-                "float64 would round the integer in cell {cell:?}; if that will do, use astype first"
-            ),
-            _ => error!(
-                Invalid,
-                "cell {cell:?} is missing or does not fit {dtype}; use fillna or clip first"
-            ),
-        }
-    })?;
+    let made = halocline_kernels::map(map, &cells, &mut output.cells);
+    made.map_err(|place| misfit(map, operator, &output.region, place))?;
     // These only choose among their inputs' values, so the result may fit the same packings.
     if matches!(map.function, Function::Where | Function::FillNa) {
         output.packings.extend(inputs.iter().flat_map(|input| &input.packings));
     }
     Ok(())
+}
+
+/// The refusal of the cell at this place in a tile.
+fn misfit(map: &Map, operator: &Operator, tile: &Region, place: usize) -> Error {
+    let (cell, dtype) = (operator.index_of(&tile.point(place as u64)), map.output());
+    match map.function {
+        Function::Unrounded => error!(
+            Invalid,
+            "float64 would round the integer in cell {cell:?}; if that will do, use astype first"
+        ),
+        _ => error!(
+            Invalid,
+            "cell {cell:?} is missing or does not fit {dtype}; use fillna or clip first"
+        ),
+    }
 }

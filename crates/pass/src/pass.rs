@@ -89,7 +89,10 @@ impl Pass {
             match maker {
                 TileMaker::Read(source) => memory.arriving += source.memory_bytes(),
                 TileMaker::Gather(table) => memory.tables += table.memory_bytes(),
-                TileMaker::Lines(kernel, types) => memory.tiles += kernel.memory_bytes(types.len()),
+                TileMaker::Lines { kernel, types, .. } => {
+                    memory.tiles += kernel.memory_bytes(types.len())
+                }
+                TileMaker::Chain(kernel) => memory.tiles += kernel.memory_bytes(),
                 TileMaker::Blocks(kernel) => {
                     memory.tiles +=
                         kernel.memory_bytes(self.extents[operator].tiling.largest_tile())

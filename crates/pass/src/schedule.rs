@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use halocline_core::{Action, Formula, LineKind, Lines, Region, Scan, Tiling};
+use halocline_core::{Action, Formula, LineKind, Lines, Region, Scan, TILE_CELLS, Tiling};
 
 /// An order that holds no more than this stays in a core's cache, so no other is tried.
 const LEAN_BYTES: u64 = 1 << 20;
@@ -85,8 +85,11 @@ impl Work<'_> {
         let wishes = self.actions().filter_map(|action| match action {
             Action::Scan(scan) => Some(vec![scan.axis]),
             Action::Stencil(stencil) => Some(stencil.reaches.iter().map(|it| it.axis).collect()),
-            // A program makes all the tiles of its lines' results at once.
-            Action::Lines(Lines { kind: LineKind::Run(_), results }) => {
+            // All the tiles of some lines' results are made at once.
+            Action::Lines(Lines { kind, results })
+                if matches!(kind, LineKind::Run(_))
+                    || results.iter().product::<u64>() > TILE_CELLS =>
+            {
                 let rank = self.formula.root().wanted.rank();
                 Some((rank - results.len()..rank).collect())
             }
@@ -240,7 +243,11 @@ impl Puller<'_> {
         let (this, extents) = (&self.work.formula.operators[operator], self.work.extents);
         let inputs = match &this.action {
             Action::Read(_) | Action::Gather(_) | Action::Reduce(_) => Vec::new(),
-            Action::Map(_) | Action::Run(_) | Action::Scan(_) | Action::Blocks(_) => {
+            Action::Map(_)
+            | Action::Chain(_)
+            | Action::Run(_)
+            | Action::Scan(_)
+            | Action::Blocks(_) => {
                 this.inputs.iter().map(|&input| self.pull(input, position)).collect()
             }
             Action::Lines(_) => {

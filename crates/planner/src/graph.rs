@@ -7,8 +7,8 @@ use std::{
 
 use bytes::Bytes;
 use halocline_core::{
-    Action, DType, Digest, Function, Gather, Index, Map, Operator, Region, Result, Scalar, Stored,
-    Table, ensure, error, limits,
+    Action, DType, Digest, Function, Gather, Index, Lists, Map, Operator, Region, Result, Scalar,
+    Stored, Table, ensure, error, limits,
 };
 
 use crate::{grids::Site, types::Weak};
@@ -16,8 +16,10 @@ use crate::{grids::Site, types::Weak};
 /// Times that a plan may ask for as much as a program can hold, in operators that are equal or
 /// unused.
 const REPEATS: u64 = 4;
-/// Operators past which a plan makes no more copies of its functions of cells.
-const COPYING_NODES: usize = limits::NODES / 2;
+/// Operators past which a plan makes no more copies of any but its short functions of cells, and
+/// those past which it makes none.
+const COPYING_NODES: [usize; 2] = [limits::HEAVY_NODES / 2, limits::NODES / 2];
+const SHORT_FORMULA: usize = 32;
 
 /// An operator's place in the graph. It comes after its inputs.
 pub type Id = usize;
@@ -42,9 +44,11 @@ pub struct Graph {
     /// The size of the labels that its programs keep for their errors.
     pub ruler_bytes: u64,
     known: BTreeMap<Digest, Id>,
-    /// The size of every operator that was asked for, new or not, which bounds the work of
-    /// planning.
+    lists: Lists,
+    /// The size of every operator that was asked for, new or not, and that of their long lists.
+    /// These bound the work of planning.
     bytes: u64,
+    list_bytes: u64,
 }
 
 impl Graph {
@@ -65,20 +69,51 @@ impl Graph {
     }
 }
 
-/// Refuses a program of more operators or bytes than the limits.
-pub fn check_size(operators: usize, bytes: u64) -> Result<()> {
+/// Refuses a program of more operators than the limit.
+pub fn check_count(operators: usize) -> Result<()> {
     let most = limits::NODES;
     ensure!(
         operators <= most,
         Invalid,
         "the plan is past the limit of {most} operations; store a part of it first"
     );
+    Ok(())
+}
+
+/// Refuses a program that takes more bytes than the limit, without its long lists.
+pub fn check_bytes(bytes: u64) -> Result<()> {
     let most = limits::PROGRAM_BYTES;
     ensure!(
         bytes <= most,
         Invalid,
-        "the coordinates, groups and values that the plan works with are past the limit of {} MiB",
+        "the plan's operations and functions are past the limit of {} MiB; store a part of it first",
         most >> 20
+    );
+    Ok(())
+}
+
+/// Refuses lists that take more than the limits, in memory or packed.
+pub fn check_lists([plain, packed]: [u64; 2]) -> Result<()> {
+    let (most, most_packed) = (limits::LIST_BYTES, limits::PACKED_LIST_BYTES);
+    ensure!(
+        plain <= most && packed <= most_packed,
+        Invalid,
+        "the positions, groups, points and values that the plan lists are past the limit of {} MiB, \
+         or {} MiB packed; run it on a part at a time, or store a part of it first",
+        most >> 20,
+        most_packed >> 20
+    );
+    Ok(())
+}
+
+/// Refuses an axis that is too long for a step to list something for each of its cells.
+pub fn check_listed(cells: u64) -> Result<()> {
+    let most = limits::LISTED_CELLS;
+    ensure!(
+        cells <= most,
+        Invalid,
+        "this lists something for each of {cells} cells of an axis, past the limit of {most}; \
+         select a part of the axis at a time"
     );
     Ok(())
 }
@@ -96,7 +131,7 @@ impl Frame<'_> {
     }
 
     /// Adds an operator, or finds its equal.
-    pub fn add(&mut self, action: Action, inputs: &[Id], dtype: DType) -> Result<Id> {
+    pub fn add(&mut self, mut action: Action, inputs: &[Id], dtype: DType) -> Result<Id> {
         let mut wanted = self.region.clone();
         if let Action::Reduce(reduce) = &action {
             let last = reduce.groups.iter().flat_map(|groups| groups.iter()).max().unwrap_or(&0);
@@ -108,22 +143,21 @@ impl Frame<'_> {
         if let Action::Blocks(blocks) = &action {
             wanted = blocks.makes(&wanted);
         }
-        let operator = Operator {
-            action,
-            inputs: inputs.to_vec(),
-            dtype,
-            domain: self.region.clone(),
-            wanted,
-        };
-        let (graph, bytes) = (&mut *self.graph, postcard::to_stdvec(&(self.grid, &operator))?);
+        let (graph, domain) = (&mut *self.graph, self.region.clone());
+        let (list_bytes, bare) = graph.lists.share(&mut action, dtype.size());
+        let bytes = postcard::to_stdvec(&(self.grid, bare, inputs, dtype, &domain))?;
         let id = *graph.known.entry(Digest::of(&bytes)).or_insert(graph.operators.len());
         if id == graph.operators.len() {
-            graph.operators.push(operator);
+            let inputs = inputs.to_vec();
+            graph.operators.push(Operator { action, inputs, dtype, domain, wanted });
             graph.grids.push(self.grid);
             graph.steps.push(graph.step);
         }
         graph.bytes += bytes.len() as u64;
-        check_size(graph.operators.len(), graph.bytes / REPEATS).map(|()| id)
+        graph.list_bytes += list_bytes;
+        check_count(graph.operators.len())?;
+        check_bytes(graph.bytes / REPEATS)?;
+        check_lists([graph.lists.bytes()[0].max(graph.list_bytes / REPEATS), 0]).map(|()| id)
     }
 
     /// The same number in every cell.
@@ -200,9 +234,13 @@ impl Frame<'_> {
         if self.graph.grids[operator] == self.grid && self.is_in_place(indices) {
             return Ok(operator);
         }
-        let grown = self.graph.operators.len() + self.graph.elementwise_below(operator).len();
+        let copied = self.graph.elementwise_below(operator).len();
+        let most = COPYING_NODES[usize::from(copied <= SHORT_FORMULA)];
         let is_storable = self.graph.grids[operator].is_some();
-        if grown > COPYING_NODES && is_storable && self.graph.is_elementwise(operator) {
+        if self.graph.operators.len() + copied > most
+            && is_storable
+            && self.graph.is_elementwise(operator)
+        {
             self.graph.endings.insert(operator);
         }
         let (step, mut spread) = (self.graph.step, BTreeMap::new());

@@ -3,8 +3,8 @@
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use halocline_core::{
-    Action, Cells, Coord, CoordValues, DType, Gather, Index, Labels, Region, Result, Schema, Table,
-    Values, WrittenCoord, ensure, error, limits,
+    Action, Cells, Coord, CoordValues, DType, Gather, Index, Indices, Labels, Region, Result,
+    Schema, Table, Values, WrittenCoord, ensure, error, limits,
 };
 
 use crate::{
@@ -75,6 +75,16 @@ pub fn cells(cells: &Cells, dtype: DType) -> Result<Bytes> {
     let is_sound = dtype != DType::Bool || bytes.iter().all(|&cell| cell <= 1);
     ensure!(is_sound, Invalid, "a bool is one byte, 0 or 1");
     Ok(bytes.into())
+}
+
+pub fn indices(indices: &Indices) -> Result<Vec<i64>> {
+    let bytes = match indices {
+        Indices::List(list) => return Ok(list.clone()),
+        Indices::Base64(text) => cells(&Cells::Base64(text.clone()), DType::Int64)?,
+    };
+    let (whole, rest) = bytes.as_chunks();
+    ensure!(rest.is_empty(), Invalid, "indices in base64 take 8 bytes each");
+    Ok(whole.iter().copied().map(i64::from_le_bytes).collect())
 }
 
 /// A coordinate of the plan, whose values may not fit its dimensions.

@@ -32,7 +32,7 @@ pub fn describe(source: &str, version: u64, steps: &[Step]) -> String {
                     if with.reflected { (other, current + &by) } else { (current + &by, other) };
                 match sign {
                     Some(sign) => format!("({a} {sign} {b})"),
-                    None => format!("{}({a}, {b})", json(step)["op"].as_str().unwrap_or_default()),
+                    None => format!("{}({a}, {b})", name(step)),
                 }
             }
             _ => format!("{current}.{}", call(step, &named)),
@@ -46,6 +46,11 @@ pub fn describe(source: &str, version: u64, steps: &[Step]) -> String {
 /// One step by itself, with `...` for any other array.
 pub fn brief(step: &Step) -> String {
     shorten(&call(step, &|_| "...".into()), OPERAND_BYTES)
+}
+
+/// Such as `cumsum`.
+pub fn name(step: &Step) -> String {
+    json(step)["op"].as_str().unwrap_or_default().into()
 }
 
 fn json(step: &Step) -> Value {

@@ -30,8 +30,8 @@ use crate::{
     room::{Seat, Workspace},
 };
 
-/// Room for the arrays that may come with a plan, in base64.
-pub const PLAN_JSON: u64 = 2 * limits::VALUES_BYTES as u64;
+/// Room for the arrays that may come with a plan, in base64. A witness is sent it in one message.
+pub const PLAN_JSON: u64 = limits::VALUES_BYTES as u64 / 32 * 45;
 /// So few steps take less time to plan than to hand to another thread, if they are short
 /// and use no labels.
 const FEW_STEPS: usize = 4;

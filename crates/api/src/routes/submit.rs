@@ -210,7 +210,7 @@ pub async fn submit(
     Verbatim { value: submit, json, mut room }: Verbatim<Submit, PLAN_JSON>,
 ) -> Reply<Json<Job>> {
     check_sender(&headers, &submit.request_id, &submit.steps)?;
-    let body = hash_as_json(&submit);
+    let (body, submit) = blocking_if_long(json.len(), || (hash_as_json(&submit), submit)).await;
     let trust_checks_within = trust_if_given(submit.trust_checks_within.as_deref())?;
     let Submit {
         trust_checks_within: _,

@@ -135,6 +135,10 @@ pub struct Submission {
     /// current.
     #[serde(default)]
     pub chosen: Vec<String>,
+    /// The hashes of the pieces in which the catalog keeps its formulas' long
+    /// [lists](halocline_core::Lists) while it runs. Only its coordinator puts those back.
+    #[serde(default)]
+    pub lists: Vec<Digest>,
 }
 
 /// Which [archives](Version::is_archive) a job has its user's leave to replace.

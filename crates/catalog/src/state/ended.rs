@@ -20,6 +20,8 @@ const ABSENT_BODY_BYTES: usize = 6;
 const NONE_CLEARED_BYTES: usize = 9;
 /// The same for a job that is in no batch.
 const NO_BATCH_BYTES: usize = 7;
+/// The same for its lists, which it no longer has.
+const NO_LISTS_BYTES: usize = 7;
 /// And for each formula that has no layout of its own.
 const NO_LAYOUT_BYTES: usize = 8;
 
@@ -40,13 +42,16 @@ impl State {
                 formula.operators = Vec::new();
             }
         }
+        self.job_mut(id).submission.lists = Vec::new();
         let job = &self.jobs[&id];
         let absent = if job.submission.body.is_none() { ABSENT_BODY_BYTES } else { 0 };
         let absent = absent + if job.submission.batch.is_none() { NO_BATCH_BYTES } else { 0 };
         let formulas = job.submission.program.stages.iter().filter_map(|stage| stage.formula());
         let absent = absent + NO_LAYOUT_BYTES * formulas.filter(|it| it.layout.is_none()).count();
-        let (bytes, ended) =
-            (encoded_len(job) as usize - absent - NONE_CLEARED_BYTES, &mut self.ended);
+        let (bytes, ended) = (
+            encoded_len(job) as usize - absent - NONE_CLEARED_BYTES - NO_LISTS_BYTES,
+            &mut self.ended,
+        );
         ended.all.push_back(id);
         if bytes > USUAL_BYTES {
             ended.large.push_back((id, bytes));

@@ -37,8 +37,7 @@ impl Name {
 impl Submission {
     /// The source that is a version of its output, if some formula reads its cells.
     fn own_source(&self) -> Option<&Source> {
-        let stored =
-            |it: &Formula| Vec::from_iter(it.tables().map(|(table, _)| table).chain(it.reads()));
+        let stored = |it: &Formula| it.tables().into_iter().chain(it.reads());
         let formulas = self.program.stages.iter().filter_map(Stage::formula);
         let mut read = formulas.flat_map(stored).filter_map(|stored| match stored {
             Stored::Source(place) => self.input.sources().get(place),

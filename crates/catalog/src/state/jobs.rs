@@ -77,9 +77,10 @@ impl Submission {
         self.program.stages.first().is_some_and(|stage| stage.op == Op::Upload)
     }
 
-    /// The pieces that the catalog must keep while it runs: its labels, and an import's plan.
+    /// The pieces that the catalog must keep while it runs: its labels, its lists, and an import's plan.
     pub(super) fn pieces(&self) -> LabelsRef {
         let mut held = self.labels.clone();
+        held.pieces.extend(&self.lists);
         if let Some(Op::Import { plan }) = self.program.stages.first().map(|stage| &stage.op) {
             held.pieces.extend(plan);
         }

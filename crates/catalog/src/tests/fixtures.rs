@@ -38,6 +38,7 @@ pub fn creation(request_id: &str, output: &str) -> Submission {
         precedent_key: None,
         batch: None,
         chosen: Vec::new(),
+        lists: Vec::new(),
         body: None,
         trust_checks_within: None,
         protect: Protect::Auto,

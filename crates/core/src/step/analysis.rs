@@ -40,7 +40,7 @@ pub struct RunProgram {
 #[serde(default, deny_unknown_fields)]
 pub struct Take {
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub indices: BTreeMap<String, Vec<i64>>,
+    pub indices: BTreeMap<String, Indices>,
     /// Lists that are found as `sel` finds one label. Each is named for its dimension.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub labels: Vec<WrittenCoord>,
@@ -50,6 +50,13 @@ pub struct Take {
     pub tolerance: Option<Label>,
     /// The one dimension that replaces theirs, if the lists are read side by side.
     pub points: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(untagged, expecting = "indices are a list of whole numbers, or base64 text of int64")]
+pub enum Indices {
+    Base64(String),
+    List(Vec<i64>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     analysis::{
-        Apply, BinKey, Bins, Coarsen, Interp, InterpMethod, Pad, PadMode, Polyfit, Quantile,
-        Regrid, RollingExp, RunProgram, Take, Transform, Weighted,
+        Apply, BinKey, Bins, Coarsen, Indices, Interp, InterpMethod, Pad, PadMode, Polyfit,
+        Quantile, Regrid, RollingExp, RunProgram, Take, Transform, Weighted,
     },
     operand::{Cells, Literal, Operand, Values, WrittenCoord},
     select::{IndexRange, Label, LabelRange, Lookup, Method, Pick},

@@ -118,7 +118,7 @@ impl Arrays {
         match (&stage.op, &submission.input) {
             (Op::Formula(formula), _) => {
                 reads = formula.reads();
-                tables.extend(formula.tables().map(|(table, _)| (table, self.0[&table].clone())));
+                tables.extend(formula.tables().into_iter().map(|it| (it, self.0[&it].clone())));
                 placements.extend(reads.iter().map(|&array| self.placement(array)));
                 placements.push(self.placement(Stored::Source(formula.grid)));
                 let grid = &self.0[&Stored::Source(formula.grid)];

@@ -2,7 +2,7 @@
 //!
 //! | Step | Module |
 //! |---|---|
-//! | Choose nodes for new cells, and record the job in the catalog | [`submit`], [`edit`], [`place`] |
+//! | Choose nodes for new cells, and record the job in the catalog | [`submit`], [`edit`], [`place`], [`lists`] |
 //! | Wait for its turn, run its stages, and commit | [`turns`], [`job`] |
 //! | Say where a stage's inputs are, and who computes each shard | [`arrays`], [`precedent`], [`shards`] |
 //! | Send each worker its assignment, and hear its reports | [`stage`], [`fan_out`] |
@@ -25,6 +25,7 @@ mod fan_out;
 mod holders;
 mod inspect;
 mod job;
+mod lists;
 mod losses;
 mod observers;
 mod place;
@@ -106,6 +107,13 @@ impl Coordinator {
         let (id, fence) = (job.id, job.fence);
         let output = &job.submission.program.output;
         let chunks = output.chunks_of(&output.region);
+        let job = match lists::put_back(&self.local, job).await {
+            Ok(job) => job,
+            Err(error) => {
+                let ending = self.give_up(id, fence, error, chunks, Stats::default()).await;
+                return self.leave(id, fence, ending, |job| observers.set_ended(job));
+            }
+        };
         // An upload needs no turn, since its client is what waits.
         let is_upload = job.submission.program.stages[0].op == Op::Upload;
         // An upload's parts have been counted as they came.
@@ -136,10 +144,15 @@ impl Coordinator {
                 self.give_up(id, fence, refusal, chunks.clone(), stats).await
             }
         };
+        self.leave(id, fence, ending, |job| driver.announce_end(job));
+    }
+
+    /// Stops driving a job. If it has ended, `announce` is given its record.
+    fn leave(&self, id: JobId, fence: u64, ending: Ending, announce: impl FnOnce(Box<Job>)) {
         match ending {
             Ending::Ended(job) => {
                 self.record_end(&job);
-                driver.announce_end(job);
+                announce(job);
             }
             Ending::StartsAgain(job) => self.take_up(*job, None),
             Ending::TakenOver => {}

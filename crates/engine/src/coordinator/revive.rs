@@ -41,6 +41,7 @@ impl Coordinator {
             precedent_key: None,
             batch: None,
             chosen: Vec::new(),
+            lists: Vec::new(),
             protect: halocline_core::Protect::Copies,
             body: None,
             trust_checks_within: None,

@@ -109,7 +109,7 @@ impl<'a> StageDriver<'a> {
     pub async fn run(
         self,
         run: RunId,
-        StageSetup { spec, manifests, .. }: StageSetup,
+        StageSetup { mut spec, manifests, .. }: StageSetup,
         plans: BTreeMap<u32, ShardPlan>,
         roll: &'a mut Roll,
         patience: Patience,
@@ -138,7 +138,7 @@ impl<'a> StageDriver<'a> {
             driver: self,
             run,
             started: Instant::now(),
-            spec: postcard::to_stdvec(&spec).expect("plain data always serialises").into(),
+            spec: spec.encode(),
             tally: Tally::new(roll, copies, members, suspects, plans, patience, Instant::now()),
             polls: manifests.into_iter().map(poll).collect(),
             in_flight: FuturesUnordered::new(),

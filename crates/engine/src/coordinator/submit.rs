@@ -7,7 +7,7 @@ use halocline_core::{
     Digest, Error, ErrorKind, Labels, Op, Program, Protect, Result, Schema, Stage, check_name,
 };
 
-use super::{Edit, arrays::shards_read, protection};
+use super::{Edit, arrays::shards_read, lists, protection};
 use crate::coordinator::Coordinator;
 
 /// A job, as a user asks for it.
@@ -161,19 +161,19 @@ impl Coordinator {
             trust_checks_within,
             protect,
             body,
+            lists: Vec::new(),
         };
         protection::check(&self.local, &submission)?;
         if let Input::Versions(_) = submission.input {
             let lineage = submission.lineage(submission.program.stages.len() as u32 - 1);
             submission.precedent_key = Some(Digest::of_value(&(lineage, &submission.layout)));
         }
-        let (job, located) = match submission.input.sources().first() {
-            Some(first) => {
-                let shards = shards_read(&submission, 0);
-                self.local
-                    .catalog
-                    .submit_and_locate(submission.clone(), first.cells, shards)
-                    .await?
+        let first = submission.input.sources().first();
+        let first = first.map(|source| (source.cells, shards_read(&submission, 0)));
+        let submission = lists::put_away(&self.local, submission).await?;
+        let (job, located) = match first {
+            Some((cells, shards)) => {
+                self.local.catalog.submit_and_locate(submission.clone(), cells, shards).await?
             }
             _ => (self.local.catalog.submit(submission.clone()).await?, None),
         };

@@ -8,8 +8,8 @@ use std::{
 use bytes::Bytes;
 use halocline_catalog::{Job, Located, Stats, Version};
 use halocline_core::{
-    Action, BrickId, Counters, Digest, Error, Gather, JobId, Layout, NodeId, Operator, Peer,
-    Placement, Region, Stage, StageId, Stored, Table,
+    Action, BrickId, Counters, Digest, Error, Gather, JobId, Layout, Lists, NodeId, Operator, Peer,
+    Placement, Region, Result, Stage, StageId, Stored, Table,
 };
 use halocline_platform::Spent;
 use halocline_store::{Manifest, parity::Imprint};
@@ -57,6 +57,20 @@ pub struct Spec {
 }
 
 impl Spec {
+    /// The form in which it is sent: without its long lists, and then those, packed.
+    pub fn encode(&mut self) -> Bytes {
+        let whole = self.stage.clone();
+        let lists = Lists::take_from(std::slice::from_mut(&mut self.stage)).encode();
+        let bare = postcard::to_stdvec(self).expect("plain data always serialises");
+        self.stage = whole;
+        [&bare[..], &lists].concat().into()
+    }
+
+    pub fn decode(sent: &[u8]) -> Result<Self> {
+        let (mut spec, lists): (Self, _) = postcard::take_from_bytes(sent)?;
+        Lists::restore(std::slice::from_mut(&mut spec.stage), lists).map(|()| spec)
+    }
+
     /// Whether the stage reads nothing that is stored with its shards, so that any node could make them.
     pub fn only_moves_cells(&self) -> bool {
         self.reads.is_empty() && self.stage.formula().is_some()
@@ -86,7 +100,7 @@ pub struct Base {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Setup {
-    /// The [`Spec`], serialised once for all nodes.
+    /// The [`Spec`], [encoded](Spec::encode) once for all nodes.
     pub spec: Bytes,
     /// The shards of each of [`Spec::reads`] that this node keeps or works on.
     pub manifests: BTreeMap<(Stored, u32), SourceShard>,

@@ -61,7 +61,7 @@ impl Run {
         sent_spec: Bytes,
         most_left: impl FnOnce() -> u64,
     ) -> Result<Self> {
-        let mut spec: Spec = postcard::from_bytes(&sent_spec)?;
+        let mut spec = Spec::decode(&sent_spec)?;
         let placement = std::mem::take(&mut spec.placement);
         let local = services.local.clone();
         let context = Arc::new(Context::new(local, id, (&spec, sent_spec), placement, most_left));

@@ -81,8 +81,7 @@ impl Frequency {
         let label = |number| self.label(start + number * self.length(), calendar) - 24 * origin;
         let numbers: Vec<_> = dates.iter().map(number).collect();
         let count = numbers.iter().max().map_or(0, |last| last + 1);
-        // A period takes at least a byte of a job's formulas, so any more could never run.
-        let most = limits::PROGRAM_BYTES as i64;
+        let most = limits::LISTED_CELLS as i64;
         ensure!(count <= most, Invalid, "its dates span {count} periods, past the limit of {most}");
         let labels: Vec<_> = (0..count).map(label).collect();
 

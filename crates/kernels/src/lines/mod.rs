@@ -66,7 +66,8 @@ impl LineKernel {
         let copies =
             inputs + if matches!(self.kind, LineKind::Fit { .. }) { 4 } else { inputs.min(2) };
         let pooled: usize = self.pools.iter().flatten().map(Vec::len).sum();
-        (copies * self.len * size_of::<f64>() + pooled * size_of::<(u32, f64)>()) as u64
+        ((copies * self.len + 2 * self.results) * size_of::<f64>()
+            + pooled * size_of::<(u32, f64)>()) as u64
     }
 
     /// Fills `output`, which has floats of this type, with the results of each line of the first input.

@@ -5,6 +5,7 @@
 
 mod arithmetic;
 mod cast;
+mod chain;
 mod estimated;
 mod named;
 mod power;
@@ -16,7 +17,10 @@ use bytemuck::{Pod, bytes_of_mut, cast_slice, cast_slice_mut};
 use halocline_core::{DType, Function, Map};
 
 pub(crate) use self::arithmetic::on_line;
-pub use self::named::{Named, Types};
+pub use self::{
+    chain::ChainKernel,
+    named::{Named, Types},
+};
 use crate::simd::vectorised;
 
 /// The bytes of each argument that a loop takes at a time.

@@ -14,7 +14,7 @@ use super::{
     runs::Runs,
 };
 use crate::{
-    graph::check_size,
+    graph::check_listed,
     types::{self, Weak},
     value::Value,
 };
@@ -39,7 +39,7 @@ impl Lowering<'_> {
             line_start(&value, &axes, count, CELLS_WITH_KEYS / (keys.len() as u64 + 1));
         let (rest, along) = (&axes[..first + usize::from(width.is_some())], &axes[first..]);
         let (cut, len) = (&value.schema.dims[along[0]], value.schema.region.len(along[0]));
-        check_size(0, width.map_or(0, |width| len / width))?;
+        check_listed(width.map_or(0, |width| len / width))?;
 
         let (mut frame, mut inputs) = (value.frame(&mut self.graph), vec![value.operator]);
         let wide = types::total(value.schema.dtype);
@@ -89,13 +89,10 @@ impl Lowering<'_> {
         let of_floats = || LineKind::Bins { fold: partial, keys: keys() };
         let of_integers = LineKind::IntegerBins { fold, keys: keys() };
         let mut parts = match is_whole {
-            true => in_parts(of_integers, (limits::LINE_RESULTS / count).min(3))?,
+            true => in_parts(of_integers, 3)?,
             false => in_parts(of_floats(), 2)?,
         };
-        let counts = match is_whole && parts.len() < 3 {
-            true => in_parts(of_floats(), 2)?.remove(1),
-            false => parts.remove(1),
-        };
+        let counts = parts.remove(1);
         let totals = parts.remove(0);
         let totals = if let Some(low) = parts.pop() {
             self.exact_totals([totals, counts.clone(), low], fold, wide, &rest)?
@@ -175,11 +172,11 @@ impl Lowering<'_> {
 /// The bins of all keys together.
 fn count_bins(keys: &[(Binning, Coord)]) -> Result<u64> {
     let count = keys.iter().map(|it| it.0.count() as u64).fold(1, u64::saturating_mul);
-    let most = limits::LINE_RESULTS;
+    let most = limits::LINE_RESULTS / 4;
     ensure!(
-        count <= most / 2,
+        count <= most,
         Invalid,
-        "a line has at most {most} results, and each of {count} bins takes two"
+        "{count} bins are past the limit of {most}; take some of the bins at a time"
     );
     Ok(count)
 }

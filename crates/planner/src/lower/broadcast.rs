@@ -1,15 +1,18 @@
 //! Bringing a step's operands onto one grid, by the names of their dimensions.
 
-use halocline_core::{DType, Index, Result, ensure, error};
+use halocline_core::{DType, Index, Result, Schema, ensure, error};
 
 use super::{Lowering, regrid::Axis};
 use crate::{
-    graph::{Frame, Id},
+    graph::{Frame, Grid, Id},
     groups::Groups,
     labels::Described,
     types::{self, Weak},
     value::Value,
 };
+
+/// A formula with more operators than this chooses the grid on which it meets a shorter one.
+const LONG_FORMULA: usize = 64;
 
 /// An operand, as a step names it.
 pub enum Argument {
@@ -128,7 +131,7 @@ impl Lowering<'_> {
             }
         }
         if let Some(host) = hosts().find(|array| array.dims().len() == axes.len()) {
-            return Ok(host.clone());
+            return Ok(Value { grid: self.grid_of_longest(host, hosts()), ..host.clone() });
         }
         let first = hosts().next().expect("there is an input");
         let mut host = self.reshaped(first, axes)?;
@@ -140,6 +143,16 @@ impl Lowering<'_> {
         let lacked = host.dims().into_iter().filter(|dim| first.schema.axis(dim).is_err());
         host.labels.drop_coords(&Vec::from_iter(lacked));
         Ok(host)
+    }
+
+    /// The host's grid, or that of a long formula whose cells are numbered and chunked alike. A
+    /// formula is made anew on the grid that it moves to, so a long one is better left where it is.
+    fn grid_of_longest<'a>(&self, host: &Value, arrays: impl Iterator<Item = &'a Value>) -> Grid {
+        let alike = |array: &Value| Schema { dtype: host.schema.dtype, ..array.schema.clone() };
+        let length = |array: &Value| self.graph.elementwise_below(array.operator).len();
+        let others = arrays.filter(|it| it.grid != host.grid && alike(it) == host.schema);
+        let longest = others.map(|it| (length(it), it.grid)).max();
+        longest.filter(|it| it.0 > LONG_FORMULA && it.0 > length(host)).map_or(host.grid, |it| it.1)
     }
 
     /// As [`Self::broadcast`] for one argument, which with `by` is looked up by each cell's group.

@@ -9,7 +9,7 @@ use super::{
     reductions::{Along, check_min_count},
 };
 use crate::{
-    graph::{Frame, check_size},
+    graph::{Frame, check_listed},
     grids,
     value::Value,
 };
@@ -36,7 +36,7 @@ impl Lowering<'_> {
                 len -= len % window;
                 value.select(dim, Pick::Range(0..len))?;
             }
-            check_size(0, len)?;
+            check_listed(len)?;
             value.labels.coarsen(dim, window)?;
             lengths[axis] = window;
             axes.push(Along {

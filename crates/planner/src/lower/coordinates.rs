@@ -11,7 +11,7 @@ use halocline_formats::{
 
 use super::{Lowering, regrid::Axis};
 use crate::{
-    graph::check_size,
+    graph::check_listed,
     labels::{Described, numbers},
     types::Weak,
     value::Value,
@@ -132,7 +132,7 @@ pub fn index(dim: &str, dtype: DType, cells: bytes::Bytes) -> Coord {
 }
 
 fn counting(dim: &str, len: u64) -> Result<Coord> {
-    check_size(0, len)?;
+    check_listed(len)?;
     Ok(index(dim, DType::Int64, (0..len).flat_map(u64::to_le_bytes).collect()))
 }
 

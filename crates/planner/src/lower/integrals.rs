@@ -1,7 +1,5 @@
 //! The trapezoidal rule, as sums of weighted cells.
 
-use std::collections::BTreeSet;
-
 use base64::{Engine, prelude::BASE64_STANDARD};
 use halocline_core::{
     Attrs, Binary, Cells, DType, Integral, Missing, Operand, Result, Step, Totals, Values, error,
@@ -41,18 +39,12 @@ impl Lowering<'_> {
             let before = plan.step(wide.clone(), &shift)?;
             let before = plan.operand(before);
             let sums = plan.step(wide, &Step::Add(with(before)))?;
-            // The first cell has no area. A number that is no other's marks it, since a list of flags
-            // would count against the plan's size.
-            let halves = steps.iter().map(|step| step / 2.0);
-            let used = BTreeSet::from_iter(halves.clone().map(f64::to_bits));
-            let mark = (1..u32::MAX).map(f64::from).find(|it| !used.contains(&it.to_bits()));
-            let mark = mark.expect("there are fewer steps than that");
-            let halves = plan.floats(&dim, [mark].into_iter().chain(halves))?;
-            let areas = plan.step(sums, &Step::Multiply(with(halves.clone())))?;
-            let mark = plan.constant(Vec::new(), DType::Float64, mark.to_le_bytes().into())?;
-            let halves = plan.argument(&halves)?.array().cloned().expect("they are an array");
-            let is_later = plan.step(halves, &Step::NotEqual(with(mark)))?;
-            let cond = plan.operand(is_later);
+            let halves = [0.0].into_iter().chain(steps.iter().map(|step| step / 2.0));
+            let halves = plan.floats(&dim, halves)?;
+            let areas = plan.step(sums, &Step::Multiply(with(halves)))?;
+            // The first cell has no area.
+            let is_later = (0..=steps.len()).map(|x| u8::from(x > 0)).collect();
+            let cond = plan.constant(vec![dim.clone()], DType::Bool, is_later)?;
             let zero = plan.constant(Vec::new(), DType::Float64, vec![0; 8])?;
             let areas = plan.step(areas, &Step::Where { cond, other: Some(zero) })?;
             plan.cumsum(areas, &dim, (Missing::Propagate, None), None, false)
@@ -101,7 +93,7 @@ fn steps(value: &Value, integral: &Integral) -> Result<(String, Vec<f64>)> {
         }
     };
     let len = value.schema.region.len(value.along(dim)?);
-    graph::check_size(0, len * 8)?;
+    graph::check_listed(len)?;
     let steps = match &coord {
         Some(coord) if time_step(coord).is_ok_and(|step| step.is_some()) => {
             let per = nanoseconds(unit.unwrap_or("s"))?;

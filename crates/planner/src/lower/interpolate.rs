@@ -12,7 +12,7 @@ const STENCIL_TILES: u64 = 8;
 
 /// A coordinate's values, or with none the indices of an axis.
 pub fn positions(coord: Option<&Coord>, len: u64) -> Result<Vec<f64>> {
-    graph::check_size(0, len * 8)?;
+    graph::check_listed(len)?;
     let Some(coord) = coord else { return Ok((0..len).map(|index| index as f64).collect()) };
     if time_step(coord).is_ok_and(|step| step.is_some()) {
         halocline_formats::positions(coord, coord)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use halocline_core::{
     Action, Coord, Cut, DType, Fold, Function, Index, LineKind, Lines, Polyfit, Pools, Quantile,
-    Region, Regrid, Result, Totals, Transform, ensure, error, limits,
+    Region, Regrid, Result, TILE_CELLS, Totals, Transform, ensure, error, limits,
 };
 use halocline_formats::{Scale, Sense, counts_time};
 
@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     graph::{Frame, Id},
-    grids::Columns,
+    grids::{Columns, cut_results},
     groups::Groups,
     inline,
     labels::{exact_floats, float_type, numbers},
@@ -61,8 +61,7 @@ impl Lowering<'_> {
         }
         let made = Vec::from_iter(results.iter().map(|axis| axis.cells.end));
         check_line(Region::of_shape(&line).cells())?;
-        let (count, most) = (Region::of_shape(&made).cells(), limits::LINE_RESULTS);
-        ensure!(count <= most, Invalid, "a line has at most {most} results, not {count}");
+        let count = check_results(Region::of_shape(&made).cells())?;
         let is_across = |&axis: &usize| schema.dropped >> axis & 1 == 0 && !along.contains(&axis);
         let across = Vec::from_iter((0..schema.dims.len()).filter(is_across));
 
@@ -104,7 +103,11 @@ impl Lowering<'_> {
         let (mut cuts, both) = (columns.face(&across, count), with(&line).hull(&with(&made)));
         let whole = |&len: &u64| Cut { chunk: len, brick: len, tile: len };
         cuts.extend(runs.iter().map(|_| Cut { tile: 1, ..whole(&together) }));
-        cuts.extend(both.shape()[cuts.len()..].iter().map(whole));
+        let lengths = &both.shape()[cuts.len()..];
+        match count > TILE_CELLS {
+            true => cuts.extend(cut_results(1, lengths, &padded(&made))),
+            false => cuts.extend(lengths.iter().map(whole)),
+        }
         let grid = Some(self.graph.add_cuts(grid, cuts, &both, 0));
         let mut indices = Vec::from_iter(schema.region.start().into_iter().map(Index::Fixed));
         for (axis, &own) in across.iter().enumerate() {
@@ -461,4 +464,14 @@ pub(super) fn check_line(cells: u64) -> Result<()> {
         limits::LINE_CELLS
     );
     Ok(())
+}
+
+fn check_results(count: u64) -> Result<u64> {
+    let most = limits::LINE_RESULTS;
+    ensure!(
+        count <= most,
+        Invalid,
+        "{count} results of one line are past the limit of {most}; ask for fewer at a time"
+    );
+    Ok(count)
 }

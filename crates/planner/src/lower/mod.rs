@@ -29,8 +29,8 @@ mod windows;
 use std::collections::BTreeSet;
 
 use halocline_core::{
-    Action, Apply, Attrs, Fold, Function, Operand, Result, ScanKind, Step, Stored, ensure, error,
-    limits,
+    Action, Apply, Attrs, Error, Fold, Function, Operand, Result, ScanKind, Step, Stored, ensure,
+    error, limits,
 };
 
 use self::broadcast::Argument;
@@ -42,6 +42,7 @@ use crate::{
     guards::Sizes,
     inline,
     labels::Described,
+    text,
     value::Value,
 };
 
@@ -71,7 +72,7 @@ pub fn lower(
         ensure!(is_wanted(), Unavailable, "the plan's caller has gone");
         lowering.graph.step = place;
         let earlier = moves_labels(step).then(|| current.labels.clone());
-        current = lowering.step(current, step)?;
+        current = lowering.step(current, step).map_err(|it| name_if_limit(it, place, step))?;
         current.labels.keep_only(kept_by(step));
         if let Some(earlier) = earlier {
             let mut shared = BTreeSet::new();
@@ -96,6 +97,14 @@ pub fn lower(
         sizes.push(current.sizes());
     }
     Ok((lowering.graph, current, sizes))
+}
+
+/// Says which step has met a limit, since a plan may have thousands.
+fn name_if_limit(refusal: Error, place: usize, step: &Step) -> Error {
+    match refusal.message.contains("past the limit") {
+        true => refusal.reworded(|why| format!("at step {place}, {}: {why}", text::name(step))),
+        false => refusal,
+    }
 }
 
 /// Whether a step makes coordinates anew, cell by cell, which takes time.

@@ -9,7 +9,7 @@ use super::{
     broadcast::{Argument, Term},
 };
 use crate::{
-    graph::{Id, check_size},
+    graph::{Id, check_count, check_listed},
     labels::Described,
     types,
     value::Value,
@@ -153,7 +153,7 @@ impl Lowering<'_> {
                 return Err(error!(Invalid, "concat joins arrays, not numbers"));
             };
             parts.push(*part);
-            check_size(parts.len(), 0)?;
+            check_count(parts.len())?;
         }
         for part in parts.iter_mut().filter(|part| part.schema.axis(dim).is_err()) {
             *part = self.expand_dims(part, dim, 1)?;
@@ -169,7 +169,7 @@ impl Lowering<'_> {
             ensure!(a == b, Invalid, "arrays of {a:?} and {b:?} cannot be joined along {dim:?}");
             (dtype, len) = (types::common(dtype, part.schema.dtype), len + part.len(dim)?);
         }
-        check_size(0, len)?;
+        check_listed(len)?;
         let labels = Described::joined(&parts, dim)?;
         let (mut axes, axis) = (Axis::all(first), first.schema.shown().axis(dim)?);
         axes[axis].cells = 0..len;

@@ -144,7 +144,7 @@ impl Lowering<'_> {
         };
         let cells = |it: &Parameter| lengths(it).into_iter().fold(1, u64::saturating_mul);
         super::lines::check_line(call.program.inputs.iter().map(cells).fold(1, u64::max))?;
-        let (count, most) = (cells(call.output()), limits::FUNCTION_RESULTS);
+        let (count, most) = (cells(call.output()), limits::LINE_RESULTS);
         ensure!(count <= most, Invalid, "a line has at most {most} results, not {count}");
         let made = region(call.output());
         let all = parameters().map(region).fold(made.clone(), |all, it| all.hull(&it));

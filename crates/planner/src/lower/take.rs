@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use halocline_core::{
-    Coord, DType, Function, Interp, InterpMethod, Pad, PadMode, Result, Take, drop_ranges, ensure,
-    error,
+    Action, Coord, DType, Function, Gather, Index, Interp, InterpMethod, Pad, PadMode, Region,
+    Result, Table, Take, drop_ranges, ensure, error,
 };
 use halocline_formats::{Scale, Ticks, locate_all};
 
@@ -15,7 +16,7 @@ use super::{
     select,
 };
 use crate::{
-    graph::{Id, check_size},
+    graph::{Id, check_listed},
     inline,
     labels::Described,
     types::{self, Weak},
@@ -55,7 +56,7 @@ impl Lowering<'_> {
         len: u64,
         index: impl Fn(u64) -> u64,
     ) -> Result<Value> {
-        check_size(0, len)?;
+        check_listed(len)?;
         self.by_lists(value, &[List { from: dim, to: dim, indices: (0..len).map(index).collect() }])
     }
 
@@ -64,8 +65,8 @@ impl Lowering<'_> {
         let mut lists = Vec::new();
         for (dim, indices) in indices {
             let len = value.len(dim)?;
-            let indices =
-                indices.iter().map(|&x| select::index(dim, x, len)).collect::<Result<_>>()?;
+            let indices = inline::indices(indices)?.into_iter();
+            let indices = indices.map(|x| select::index(dim, x, len)).collect::<Result<_>>()?;
             lists.push(List { from: dim, to: points.as_ref().unwrap_or(dim), indices });
         }
         for wanted in labels {
@@ -171,7 +172,7 @@ impl Lowering<'_> {
 
     /// Interpolates along each of `spans`, the last first, at the cells that `outer` lists.
     fn between(&mut self, from: &Value, to: &Value, spans: &[Spans], outer: &[List]) -> Result<Id> {
-        let Some((Spans { ends, places }, inner)) = spans.split_first() else {
+        let Some((Spans { ends, places, old }, inner)) = spans.split_first() else {
             let cells = self.carried(from, to, outer)?;
             return to.frame(&mut self.graph).cast(cells, DType::Float64);
         };
@@ -181,10 +182,24 @@ impl Lowering<'_> {
             arguments.push(self.between(from, to, inner, &lists)?);
         }
         let (axis, mut frame) = (to.schema.axis(ends[0].to)?, to.frame(&mut self.graph));
-        for nth in 0..3 {
-            let cells = float_bytes(places.iter().map(|places| places[nth]));
-            arguments.push(frame.line(axis, cells, DType::Float64)?);
+        // Points far outnumber the old labels, so those are looked up by the lists that find the cells.
+        let beyond = old.len() as u64 / 8 - 1;
+        let lows = ends[0].indices.iter().zip(places);
+        let lows = lows.map(|(&low, places)| if places[0].is_nan() { beyond } else { low });
+        for places in [lows.collect(), ends[1].indices.clone()] {
+            let table = Table::Constant(Region::of_shape(&[beyond + 1]), old.clone());
+            let indices = vec![Index::Lookup { axis, start: frame.region.0[axis].start, places }];
+            arguments.push(frame.add(
+                Action::Gather(Gather { table, indices }),
+                &[],
+                DType::Float64,
+            )?);
         }
+        arguments.push(frame.line(
+            axis,
+            float_bytes(places.iter().map(|it| it[2])),
+            DType::Float64,
+        )?);
         frame.map(Function::Interpolate { widest: f64::INFINITY.to_bits() }, &arguments)
     }
 }
@@ -204,7 +219,7 @@ fn new_labels(given: &Coord, mut own: Coord) -> Result<Coord> {
 
 /// As [`Lowering::between`], for coordinates.
 fn labels_between(labels: &Described, spans: &[Spans], outer: &[List]) -> Result<Described> {
-    let Some((Spans { ends, places }, inner)) = spans.split_first() else {
+    let Some((Spans { ends, places, .. }, inner)) = spans.split_first() else {
         return labels.taken(outer);
     };
     let at = |end| labels_between(labels, inner, &[outer, std::slice::from_ref(end)].concat());
@@ -216,6 +231,8 @@ struct Spans<'a> {
     ends: [List<'a>; 2],
     /// The labels of both, and the new one. The first is NaN if that lies outside.
     places: Vec<[f64; 3]>,
+    /// All the old labels and then a NaN, as float64.
+    old: Bytes,
 }
 
 impl<'a> Spans<'a> {
@@ -224,6 +241,7 @@ impl<'a> Spans<'a> {
         // Clients see such dates without their nanoseconds, and so give them back a little early.
         let is_cut = Ticks::of(&own).is_some_and(|it| it.unit == "microseconds");
         let mut old = Vec::from_iter(measured(&own, &own)?.into_iter().zip(0..));
+        let all = float_bytes(old.iter().map(|it| it.0).chain([f64::NAN]));
         if old[0].0 > old[old.len() - 1].0 {
             old.reverse();
         }
@@ -249,6 +267,6 @@ impl<'a> Spans<'a> {
             let indices = Arc::from_iter(indices.iter().map(|pair| pair[nth]));
             List { from: dim, to: &target.dims[0], indices }
         };
-        Ok(Self { ends: [end(0), end(1)], places })
+        Ok(Self { ends: [end(0), end(1)], places, old: all })
     }
 }

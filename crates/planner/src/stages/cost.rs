@@ -99,6 +99,7 @@ fn each_cell(operator: &Operator) -> f64 {
             (Function::Named { name, .. }, _) => Named::find(&name).map_or(MAP, |it| it.cost),
             _ => MAP,
         },
+        Action::Chain(_) => unreachable!("chains are made once stages are cut"),
         Action::Run(run) => run.cost as f64,
         Action::Scan(_) | Action::Reduce(_) | Action::Lines(_) | Action::Blocks(_) => SCAN,
         Action::Stencil(stencil) => match &stencil.kind {

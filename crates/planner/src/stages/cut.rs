@@ -95,7 +95,9 @@ impl Cut<'_> {
     }
 
     fn keep_stages_short(&mut self) {
-        for &top in self.operators.keys() {
+        // Any other has the exchanges of its one input.
+        let adds = |it: &Operator| it.exchanges() || it.inputs.len() > 1;
+        for (&top, _) in self.operators.iter().filter(|(_, operator)| adds(operator)) {
             while self.are_too_many(&self.exchanges(top)) {
                 let is_free =
                     |&id: &Id| id != top && self.model.0[id].may_store && !self.is_stored[id];

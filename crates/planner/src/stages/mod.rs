@@ -1,5 +1,6 @@
 //! From the graph to formulas.
 
+mod chain;
 mod cost;
 mod cut;
 mod explain;
@@ -11,8 +12,8 @@ use std::collections::BTreeMap;
 
 pub use explain::Explained;
 use halocline_core::{
-    Action, Formula, Gather, Operator, Reduce, ReduceKind, Region, Result, Scan, ScanKind, Stored,
-    Table, ensure, limits,
+    Action, Formula, Gather, Lists, Operator, Reduce, ReduceKind, Region, Result, Scan, ScanKind,
+    Stage, Stored, Table, ensure, limits,
 };
 pub use traffic::has_thin_halo;
 
@@ -30,6 +31,7 @@ pub fn write(
     copies: u32,
 ) -> Result<(Vec<Formula>, Vec<Vec<usize>>)> {
     let (mut operators, region) = (needed(&graph, result), &result.schema.region);
+    check_heavy(operators.values().filter(|it| !matches!(it.action, Action::Map(_))).count())?;
     for (&id, operator) in &operators {
         traffic::check_halo(operator, &graph, graph.layout_of(id))?;
     }
@@ -69,6 +71,8 @@ pub fn write(
         narrow(&mut formula);
         let mut asked = members.iter().map(|&id| graph.steps[id]).collect();
         stack::stack(&mut formula, &mut asked, layout(root), copies);
+        chain::chain(&mut formula, &mut asked);
+        check_heavy(formula.len())?;
         let own = (grid(root) >= sources.len()).then(|| layout(root).clone().into());
         formulas.push(Formula {
             grid: graph.sites[grid(root)].home,
@@ -76,7 +80,7 @@ pub fn write(
             operators: formula,
         });
         steps.push(asked);
-        graph::check_size(steps.iter().map(Vec::len).sum(), 0)?;
+        graph::check_count(steps.iter().map(Vec::len).sum())?;
     }
     let last = formulas.last().expect("the result is stored");
     if last.root().wanted != *region {
@@ -88,8 +92,22 @@ pub fn write(
         });
         steps.push(vec![graph.step]);
     }
-    graph::check_size(0, postcard::experimental::serialized_size(&formulas)? as u64)?;
+    let mut bare = Vec::from_iter(formulas.iter().cloned().map(Stage::from));
+    graph::check_lists(Lists::take_from(&mut bare).bytes())?;
+    graph::check_bytes(postcard::experimental::serialized_size(&bare)? as u64)?;
     Ok((formulas, steps))
+}
+
+/// Refuses too many operators of the kinds that no [chain] holds.
+fn check_heavy(operators: usize) -> Result<()> {
+    let most = limits::HEAVY_NODES;
+    ensure!(
+        operators <= most,
+        Invalid,
+        "the plan is past the limit of {most} operations besides its arithmetic; store a part of it \
+         first"
+    );
+    Ok(())
 }
 
 /// The operators that lie below blocks, each with the lengths of those.

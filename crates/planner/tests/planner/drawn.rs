@@ -97,7 +97,7 @@ fn check(Calculation { formulas, output, labels, .. }: &Calculation, sources: &[
                     );
                 }
                 Action::Reduce(_) => assert!(!is_exchanged[place]),
-                Action::Scan(_) | Action::Stencil(_) | Action::Run(_) => {}
+                Action::Scan(_) | Action::Stencil(_) | Action::Run(_) | Action::Chain(_) => {}
                 Action::Blocks(_) => {
                     for finer in formulas[stage].in_pass(&operator.inputs) {
                         let Operator { action, wanted, .. } = &operators[finer];

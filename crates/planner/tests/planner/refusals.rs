@@ -94,15 +94,15 @@ fn limits_are_named() {
         let (shape, edges) = ([side, side], ["zero", "zero"]);
         json!({"op": "stencil", "dims": ["lat", "lon"], "shape": shape, "weights": [], "edges": edges})
     };
-    let half = values("z", 600_000, "A".repeat(800_000).into());
+    let half = values("z", 33 << 20, "A".repeat(44 << 20).into());
     refuses(
         &sea(),
         [
-            (json!(vec![json!({"op": "abs"}); limits::STEPS + 1]), "at most 256 steps"),
+            (json!(vec![json!({"op": "abs"}); limits::STEPS + 1]), "at most 4096 steps"),
             (json!(vec![smooth(limits::PASSES); 17]), "1024 operations"),
             (json!({"op": "diff", "dim": "time", "n": 3000}), "1024 operations"),
             (smooth(limits::PASSES + 1), "1 to 1024"),
-            (json!([half, half]), "1 MiB; store the largest with `put`"),
+            (json!([half, half]), "64 MiB; store the largest with `put`"),
             (rolling(u64::MAX), "1 to 16384"),
             (
                 json!({"op": "rolling", "dim": "lon", "window": 1400, "fold": "max"}),
@@ -117,11 +117,14 @@ fn limits_are_named() {
     refuses(
         std::slice::from_ref(&long),
         [
-            (json!({"op": "interpolate_na", "dim": "time"}), "4 MiB"),
-            (json!({"op": "differentiate", "coord": "time"}), "4 MiB"),
+            (
+                json!({"op": "interpolate_na", "dim": "time"}),
+                "at step 0, interpolate_na: this lists",
+            ),
+            (json!({"op": "differentiate", "coord": "time"}), "limit of 16777216; select"),
         ],
     );
-    refuses(&vec![long; limits::SOURCES + 1], [(json!([]), "at most 16")]);
+    refuses(&vec![long; limits::SOURCES + 1], [(json!([]), "at most 256")]);
 }
 
 #[test]

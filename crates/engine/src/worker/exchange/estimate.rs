@@ -26,6 +26,7 @@ pub fn input_bytes(
         let supplied = match action {
             Action::Read(_)
             | Action::Map(_)
+            | Action::Chain(_)
             | Action::Run(_)
             | Action::Lines(_)
             | Action::Blocks(_) => 0,

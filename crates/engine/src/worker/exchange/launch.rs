@@ -88,9 +88,14 @@ impl Exchange {
                 (Action::Gather(gather), _) => Input::Table(
                     self.tables.fetch((brick, operator), gather, &demand.cells, account).await?,
                 ),
-                (Action::Map(_) | Action::Run(_) | Action::Lines(_) | Action::Blocks(_), _) => {
-                    Input::Nothing
-                }
+                (
+                    Action::Map(_)
+                    | Action::Chain(_)
+                    | Action::Run(_)
+                    | Action::Lines(_)
+                    | Action::Blocks(_),
+                    _,
+                ) => Input::Nothing,
                 (Action::Scan(scan), Supplied::Carry(carry)) => {
                     let carry = ScanOperator::new(self, operator).fill_in(brick, carry).await?;
                     Input::Scan(launch.scan(operator, *scan, carry, &cells, &demand).await)

@@ -43,7 +43,11 @@ impl Losses {
                         && layout.clip(it, &taken.bounds).is_some_and(|part| taken.meets(&part))
                 })
             }
-            Action::Map(_) | Action::Run(_) | Action::Lines(_) | Action::Blocks(_) => false,
+            Action::Map(_)
+            | Action::Chain(_)
+            | Action::Run(_)
+            | Action::Lines(_)
+            | Action::Blocks(_) => false,
             Action::Scan(scan) => self.first_without_total(operator, brick)?.is_some_and(|first| {
                 let [first, own] = [first, brick].map(|it| plan.layout().position(it)[scan.axis]);
                 if scan.reverse { first > own } else { first < own }

@@ -192,9 +192,11 @@ impl Exchange {
             Action::Gather(gather) => {
                 Supplied::Deferred(self.tables.hash(operator, gather, cells).await?)
             }
-            Action::Map(_) | Action::Run(_) | Action::Lines(_) | Action::Blocks(_) => {
-                Supplied::Nothing
-            }
+            Action::Map(_)
+            | Action::Chain(_)
+            | Action::Run(_)
+            | Action::Lines(_)
+            | Action::Blocks(_) => Supplied::Nothing,
             Action::Scan(_) => {
                 Supplied::Carry(ScanOperator::new(self, operator).carry(brick, halos).await?)
             }

@@ -68,7 +68,7 @@ impl BrickFingerprints {
                 slabs.map(|slab| plan.table_hash(operator, gather, &slab)).collect::<Result<_>>()?
             }
             (Action::Gather(_), Supplied::Deferred(table)) => vec![*table; spans.len()],
-            (Action::Map(_) | Action::Run(_), _) => {
+            (Action::Map(_) | Action::Chain(_) | Action::Run(_), _) => {
                 spans.iter().map(|times| self.hash_inputs(this, times)).collect()
             }
             (Action::Scan(scan), Supplied::Carry(carry)) if scan.axis == time => {

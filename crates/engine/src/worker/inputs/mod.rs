@@ -134,7 +134,11 @@ impl BrickInputs {
             (Action::Read(_), Supplied::Stored(brick)) => brick.entry.hash,
             (Action::Gather(_) | Action::Reduce(_), Supplied::Deferred(hash)) => *hash,
             (
-                Action::Map(_) | Action::Run(_) | Action::Lines(_) | Action::Blocks(_),
+                Action::Map(_)
+                | Action::Chain(_)
+                | Action::Run(_)
+                | Action::Lines(_)
+                | Action::Blocks(_),
                 Supplied::Nothing,
             ) => Digest::default(),
             (Action::Scan(_), Supplied::Carry(Carry { carry, seed, is_isolated, .. })) => {

@@ -47,7 +47,7 @@ impl<'a> RimPasses<'a> {
                 rims.side_with(brick, &cells.with(axis, band.0[axis].clone()))?;
                 Some(rims.is_worth_cutting())
             }
-            Action::Gather(_) | Action::Map(_) | Action::Run(_) => Some(true),
+            Action::Gather(_) | Action::Map(_) | Action::Chain(_) | Action::Run(_) => Some(true),
             Action::Scan(scan) => Some(scan.axis != axis),
             Action::Stencil(_) | Action::Reduce(_) | Action::Lines(_) | Action::Blocks(_) => None,
         };
