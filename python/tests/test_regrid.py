@@ -123,8 +123,8 @@ def test_refusals(sst: halocline.Array) -> None:
         r"shape \[20, 12\]": lambda: Regridder(
             sst, GRID, weights=file.assign(src_grid_dims=("rank", [12, 20]))
         ),
-        "1 to 65536": lambda: sst._then(
-            "regrid", dims=["lon"], rows=0, columns=0, weights=1, to=[["x", 65537]]
+        "1 to 4194304": lambda: sst._then(
+            "regrid", dims=["lon"], rows=0, columns=0, weights=1, to=[["x", 4194305]]
         ).explain(),
         "lacks some": lambda: Regridder(sst, GRID, weights=file.drop_vars("S")),
         "give it as target": lambda: Regridder(sst, weights=file),

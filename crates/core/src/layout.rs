@@ -59,6 +59,11 @@ impl Cut {
         cell - cell % self.leaf() % self.brick
     }
 
+    /// Where the tile that holds this cell starts.
+    pub fn tile_start(&self, cell: u64) -> u64 {
+        cell - (cell - self.tile_origin(cell)) % self.tile
+    }
+
     /// The same, with bricks half as long.
     pub fn halved(self) -> Self {
         Self { brick: self.brick.div_ceil(2), ..self }

@@ -30,7 +30,7 @@ mod transpose;
 pub use blocks::BlockKernel;
 pub use buffer::Aligned;
 pub use float::canonicalise;
-pub use gather::gather;
+pub use gather::{gather, gather_some};
 pub use generate::Generator;
 pub use lines::{LineKernel, line_pairs};
 pub use map::{ChainKernel, Named, Types, map};

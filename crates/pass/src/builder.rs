@@ -3,16 +3,17 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use halocline_core::{Action, Formula, Layout, Region, Tiling};
+use halocline_core::{Action, Formula, Gather, Layout, Region, Stored, Tiling};
 use halocline_kernels::{BlockKernel, ChainKernel, LineKernel};
 
 use crate::{
-    Halo, OnPause, Pass, ScanStart, Table, Tile, TileSource,
+    Halo, OnPause, Pass, ScanStart, Tile, TileSource,
     maker::TileMaker,
     run::Runner,
     scan::{Lanes, scanner},
     schedule::{Extent, Work},
     stencil::Windows,
+    table::Table,
 };
 
 /// What a pass is for. It concerns the pass's last operator.
@@ -60,9 +61,9 @@ impl Goal {
 pub enum Input {
     /// A read takes a stored brick.
     Stored(Box<dyn TileSource>),
-    /// A gather takes its table.
-    Table(Table),
-    /// A function of cells, lines or blocks takes nothing.
+    /// A gather of stored cells takes their layout, and the region that they fill.
+    Table(Layout, Region),
+    /// A function of cells, lines or blocks takes nothing, and nor does a gather of constants.
     Nothing,
     /// A scan takes what came before the brick.
     Scan(ScanStart),
@@ -92,6 +93,7 @@ pub struct Builder {
     times: BTreeMap<usize, Range<u64>>,
     extents: BTreeMap<usize, Extent>,
     makers: BTreeMap<usize, TileMaker>,
+    tables: BTreeMap<Stored, Table>,
     on_pause: OnPause,
 }
 
@@ -117,6 +119,7 @@ impl Builder {
             last,
             extents: BTreeMap::new(),
             makers: BTreeMap::new(),
+            tables: BTreeMap::new(),
             on_pause: Arc::new(|| {}),
         }
     }
@@ -167,10 +170,14 @@ impl Builder {
         }
         let maker = match (&this.action, input) {
             (Action::Read(_), Input::Stored(source)) => TileMaker::Read(source),
-            (Action::Gather(_), Input::Table(table)) if self.formula.layout.is_some() => {
-                TileMaker::Gather(table.recut_into(&extent.tiling, time))
+            (
+                &Action::Gather(Gather { table: halocline_core::Table::Stored(stored), .. }),
+                Input::Table(layout, region),
+            ) => {
+                self.tables.insert(stored, Table::new(layout, region, this.dtype.size()));
+                TileMaker::Gather
             }
-            (Action::Gather(_), Input::Table(table)) => TileMaker::Gather(table),
+            (Action::Gather(_), Input::Nothing) => TileMaker::Gather,
             (Action::Run(_) | Action::Lines(_), Input::Nothing) if this.run().is_some() => {
                 TileMaker::Run(Runner::new(this, &extent.tiling, self.on_pause.clone()).into())
             }
@@ -202,7 +209,7 @@ impl Builder {
                     reads = extent.tiling.span(time, first).start..cells.0[time].end;
                 }
                 let scanner = scanner(&self.formula, &self.layout, operator);
-                TileMaker::Scan(Lanes::new(operator, *scan, scanner, &extent.tiling, start))
+                TileMaker::Scan(Lanes::new(operator, *scan, scanner, &extent.tiling, start).into())
             }
             (Action::Stencil(stencil), Input::Halos(halos)) => {
                 let input = self.formula.input_of(operator).dtype;
@@ -228,7 +235,7 @@ impl Builder {
 
     /// Orders the work.
     pub fn build(self) -> Pass {
-        let Self { formula, layout, goal, last, extents, makers, .. } = self;
+        let Self { formula, layout, goal, last, extents, makers, tables, .. } = self;
         let delivered = goal.operators(last);
         let is_whole = formula.in_pass(&delivered).iter().eq(makers.keys());
         assert!(is_whole, "a pass has its last operator and all that this reads, and no other");
@@ -246,7 +253,7 @@ impl Builder {
             ascending,
         };
         let schedule = work.schedule();
-        Pass::new(formula, makers, extents, schedule, bounds)
+        Pass::new(formula, makers, tables, extents, schedule, bounds)
     }
 }
 

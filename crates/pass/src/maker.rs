@@ -1,22 +1,27 @@
 //! How each kind of operator makes one tile.
 
-use std::task::{Poll, ready};
+use std::{
+    collections::BTreeMap,
+    task::{Poll, ready},
+};
 
 use bytes::Bytes;
 use halocline_core::{
-    Action, DType, Error, Function, Map, Operator, Region, Result, copy_cells, error,
+    Action, DType, Error, Function, Map, Operator, Region, Result, Stored, copy_cells, error,
 };
 use halocline_kernels::{BlockKernel, ChainKernel, LineKernel};
 
-use crate::{FinishedScan, Table, Tile, TileSource, run::Runner, scan::Lanes, stencil::Windows};
+use crate::{
+    FinishedScan, Tile, TileSource, run::Runner, scan::Lanes, stencil::Windows, table::Table,
+};
 
 /// The state of one operator during a pass.
 pub enum TileMaker {
     Read(Box<dyn TileSource>),
-    Gather(Table),
+    Gather,
     Map(Map),
     Chain(ChainKernel),
-    Scan(Lanes),
+    Scan(Box<Lanes>),
     Stencil(Box<Windows>),
     Lines {
         kernel: Box<LineKernel>,
@@ -49,6 +54,7 @@ impl TileMaker {
         position: &[u64],
         inputs: &[&Tile],
         output: Option<&mut Tile>,
+        tables: &mut BTreeMap<Stored, Table>,
     ) -> Poll<Result<Option<FinishedScan>>> {
         if let Self::Scan(lanes) = self {
             return Poll::Ready(lanes.feed(operator, position, inputs, output));
@@ -59,7 +65,7 @@ impl TileMaker {
                 ready!(source.read(position, &output.region, &mut output.cells))?;
                 output.packings = source.packings();
             }
-            Self::Gather(table) => ready!(table.fill(&output.region, &mut output.cells))?,
+            Self::Gather => ready!(gather(operator, tables, output))?,
             Self::Map(map) => apply(map, operator, inputs, output)?,
             Self::Run(runner) => ready!(runner.make(operator, inputs, output))?,
             Self::Stencil(windows) => ready!(windows.make(operator, inputs, output))?,
@@ -96,6 +102,25 @@ impl TileMaker {
             Self::Scan(_) => unreachable!("a scan was fed above"),
         }
         Poll::Ready(Ok(None))
+    }
+}
+
+fn gather(
+    operator: &Operator,
+    tables: &mut BTreeMap<Stored, Table>,
+    output: &mut Tile,
+) -> Poll<Result<()>> {
+    let Action::Gather(gather) = &operator.action else { unreachable!("it is a gather") };
+    match &gather.table {
+        halocline_core::Table::Stored(stored) => {
+            let table = tables.get_mut(stored).expect("the gather was given its table");
+            table.fill(gather, &output.region, &mut output.cells)
+        }
+        halocline_core::Table::Constant(region, cells) => {
+            let to = (&output.region, &mut output.cells[..]);
+            halocline_kernels::gather(&gather.indices, operator.dtype.size(), (region, cells), to);
+            Poll::Ready(Ok(()))
+        }
     }
 }
 

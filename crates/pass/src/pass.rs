@@ -7,13 +7,14 @@ use std::{
     task::{Context, Poll, ready},
 };
 
-use halocline_core::{Action, DType, Formula, Region, Result};
+use halocline_core::{Action, DType, Formula, Region, Result, Stored};
 
 use crate::{
-    FinishedScan, Tile,
+    FinishedScan, TableReads, TableSource, Tile,
     maker::TileMaker,
     run::Runner,
     schedule::{Extent, Schedule, Step, StepKind},
+    table::Table,
 };
 
 /// The steps that count as one tile's work: enough to read it, compute it and deliver it.
@@ -25,6 +26,7 @@ pub struct Pass {
     /// By operator.
     makers: BTreeMap<usize, TileMaker>,
     extents: BTreeMap<usize, Extent>,
+    tables: BTreeMap<Stored, Table>,
     schedule: Schedule,
     /// Delivered tiles are cropped to this.
     bounds: Region,
@@ -54,6 +56,7 @@ impl Pass {
     pub(crate) fn new(
         formula: Arc<Formula>,
         mut makers: BTreeMap<usize, TileMaker>,
+        mut tables: BTreeMap<Stored, Table>,
         extents: BTreeMap<usize, Extent>,
         schedule: Schedule,
         bounds: Region,
@@ -66,9 +69,22 @@ impl Pass {
                 source.read_ahead(&mut reads.map(|step| step.position.clone()));
             }
         }
+        let mut fills = BTreeMap::<_, Vec<_>>::new();
+        for step in schedule.steps.iter().filter(|it| it.kind == StepKind::Make) {
+            if let Action::Gather(gather) = &formula.operators[step.operator].action
+                && let halocline_core::Table::Stored(stored) = gather.table
+            {
+                let cells = extents[&step.operator].tiling.tile(&step.position);
+                fills.entry(stored).or_default().push((gather, cells));
+            }
+        }
+        for (stored, table) in &mut tables {
+            table.plan(fills.remove(stored).into_iter().flatten(), formula.layout.is_none());
+        }
         Self {
             formula,
             makers,
+            tables,
             extents,
             schedule,
             bounds,
@@ -81,6 +97,16 @@ impl Pass {
         }
     }
 
+    /// What it will read of each table.
+    pub fn table_reads(&self) -> impl Iterator<Item = (Stored, &TableReads)> {
+        self.tables.iter().map(|(&stored, table)| (stored, table.reads()))
+    }
+
+    /// Gives it the source of those reads, which it must have before it starts.
+    pub fn supply(&mut self, table: Stored, source: Box<dyn TableSource>) {
+        self.tables.get_mut(&table).expect("it gathers from that table").supply(source);
+    }
+
     /// The memory that it will need.
     pub fn memory(&self) -> Memory {
         let mut memory = Memory { tiles: self.schedule.bytes, tables: 0, arriving: 0 };
@@ -88,7 +114,6 @@ impl Pass {
             memory.tiles += maker.runner().map_or(0, Runner::memory_bytes);
             match maker {
                 TileMaker::Read(source) => memory.arriving += source.memory_bytes(),
-                TileMaker::Gather(table) => memory.tables += table.memory_bytes(),
                 TileMaker::Lines { kernel, types, .. } => {
                     memory.tiles += kernel.memory_bytes(types.len())
                 }
@@ -99,6 +124,10 @@ impl Pass {
                 }
                 _ => {}
             }
+        }
+        for [decoded, stored] in self.tables.values().map(Table::memory_bytes) {
+            memory.tables += decoded;
+            memory.arriving += stored;
         }
         memory
     }
@@ -111,13 +140,19 @@ impl Pass {
     /// Waits for any stored tile that [`advance`](Self::advance) has found not to be at hand.
     pub fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<()>> {
         self.is_paused = false;
-        for maker in self.makers.values_mut() {
-            match maker {
-                TileMaker::Read(source) => ready!(source.poll_ready(context))?,
-                TileMaker::Gather(table) => ready!(table.poll_ready(context))?,
-                _ => {}
+        // Every table asks for its next tiles, whichever is awaited.
+        let mut tables = Poll::Ready(());
+        for table in self.tables.values_mut() {
+            if table.poll_ready(context)?.is_pending() {
+                tables = Poll::Pending;
             }
         }
+        for maker in self.makers.values_mut() {
+            if let TileMaker::Read(source) = maker {
+                ready!(source.poll_ready(context))?;
+            }
+        }
+        ready!(tables);
         Poll::Ready(Ok(()))
     }
 
@@ -163,11 +198,7 @@ impl Pass {
         assert!(has_more || self.tiles.is_empty(), "every tile that was kept has been read");
         // Freeing hundreds of megabytes takes long, and a pass is dropped where messages are passed.
         if !has_more {
-            for maker in self.makers.values_mut() {
-                if let TileMaker::Gather(table) = maker {
-                    table.release();
-                }
-            }
+            self.tables.clear();
         }
         Ok(has_more)
     }
@@ -182,7 +213,7 @@ impl Pass {
     }
 
     fn make(&mut self, step: &Step) -> Poll<Result<()>> {
-        let Self { formula, makers, extents, schedule, tiles, spare, .. } = self;
+        let Self { formula, makers, extents, schedule, tiles, spare, tables, .. } = self;
         let operator = &formula.operators[step.operator];
         let region = extents[&step.operator].tiling.tile(&step.position);
         let bounds = match operator.action {
@@ -202,7 +233,7 @@ impl Pass {
             output.insert(spare.pop().unwrap_or_default()).reset(region, operator.dtype);
         }
         let maker = makers.get_mut(&step.operator).expect("the operator is in the pass");
-        let made = maker.make(operator, &step.position, &inputs, output.as_mut())?;
+        let made = maker.make(operator, &step.position, &inputs, output.as_mut(), tables)?;
         let Poll::Ready(finished) = made else {
             (self.unfinished, self.is_paused) = (output, maker.runner().is_some());
             return Poll::Pending;

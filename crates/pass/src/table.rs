@@ -1,203 +1,251 @@
-//! Gathering cells from a *table*: an array on another grid, or constants from the plan.
+//! Gathering cells from a *table*: a stored array on another grid.
+//!
+//! A pass knows its steps, and so every tile that its gathers will take of a table, in order. That
+//! says which decoded tiles are worth keeping, and what must be read next.
+
+mod points;
 
 use std::{
     collections::{BTreeMap, VecDeque},
     task::{Context, Poll, ready},
 };
 
-use halocline_core::{BrickId, DType, Gather, Index, Layout, Region, Result, Tiling, copy_cells};
+use halocline_core::{BrickId, Gather, Layout, Region, Result};
 
-use crate::{Buffer, TileSource};
+use self::points::Sorted;
+use crate::Buffer;
 
-/// The decoded tiles that a pass keeps of each table. Many of its own tiles take the same cells.
-const CACHE_BYTES: u64 = 16 << 20;
-/// It keeps up to this much where its own tiles cut across the table's.
-const RECUT_BYTES: u64 = 288 << 20;
-/// It keeps a whole lane's if over this many lanes would otherwise each read them.
-const SHARING_LANES: u64 = 2;
-/// A smaller tile counts as this much in the cache, which bounds the number of tiles to search.
-const LEAST_TILE_BYTES: usize = 16 << 10;
+/// The room for decoded tiles is the least of these that spares most decoding, or the first for an operand.
+const ROOMS: [u64; 3] = [16 << 20, 64 << 20, 288 << 20];
+/// A smaller tile counts as this much.
+const LEAST_TILE_BYTES: u64 = 16 << 10;
 
-/// All that one brick takes of a table.
-pub struct Table {
-    gather: Gather,
-    dtype: DType,
-    cells: Cells,
-    /// The brick and the tile at which a fill has stopped, because that tile was not at hand.
-    stopped_at: Option<(BrickId, Vec<u64>)>,
+/// One of a table's stored tiles.
+#[derive(Clone, Debug)]
+pub struct TableTile {
+    /// The brick that has it.
+    pub brick: BrickId,
+    /// Its position there.
+    pub position: Vec<u64>,
+    /// Its cells.
+    pub region: Region,
 }
 
-enum Cells {
-    Constant(Region, Buffer),
-    Stored { layout: Layout, parts: BTreeMap<BrickId, TablePart>, cache: Box<Cache> },
+/// What a pass will read of a table.
+#[derive(Clone, Debug, Default)]
+pub struct TableReads {
+    /// Each tile, once, in the order in which they are first read.
+    pub tiles: Vec<TableTile>,
+    /// The place among those of each reading. One that memory cannot keep is read again.
+    pub order: Vec<usize>,
 }
 
-/// The part of one of a table's bricks that is needed.
-pub struct TablePart {
-    /// Its cells, and how they are cut.
-    pub tiling: Tiling,
-    /// Where its tiles are read from.
-    pub tiles: Box<dyn TileSource>,
+/// Gives a pass the tiles of its [`TableReads`], one after another.
+pub trait TableSource: Send {
+    /// Decodes the next tile, unless that is not at hand.
+    fn read_next(&mut self, cells: &mut Buffer) -> Poll<Result<()>>;
+
+    /// Asks for further tiles, and waits for that of a read that was `Pending`, if there was one.
+    fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<()>>;
+
+    /// The most bytes that it holds of stored tiles.
+    fn memory_bytes(&self) -> u64;
 }
 
-#[derive(Default)]
-struct Cache {
-    /// Decoded tiles, with the most recently used first.
-    tiles: VecDeque<(Region, Buffer)>,
-    most_bytes: u64,
-    /// Whether the pass takes no cell twice. A tile that is taken whole is then not kept.
-    takes_once: bool,
-    /// Room for such a tile, which stays in the core's cache.
-    passing: Buffer,
+/// One use of a tile.
+#[derive(Clone, Copy)]
+struct Take {
+    tile: u32,
+    /// The place among all takes of the next that has this tile.
+    next: Option<u32>,
+}
+
+/// All that one pass takes of a table, through any number of gathers.
+pub(crate) struct Table {
+    layout: Layout,
+    region: Region,
+    cell_bytes: usize,
+    reads: TableReads,
+    takes: Vec<Take>,
+    /// Where the takes of each fill that is still to come end, and how many are done.
+    ends: VecDeque<usize>,
+    done: usize,
+    kept: Kept<Buffer>,
+    peak_bytes: u64,
+    spare: Buffer,
+    /// The points of the fill that is under way, if it has many.
+    points: Option<Sorted>,
+    source: Option<Box<dyn TableSource>>,
+}
+
+/// Decoded tiles with their sizes, by the take that next has them. Those that wait longest go first.
+struct Kept<T> {
+    tiles: BTreeMap<u32, (T, u64)>,
+    bytes: u64,
+    room: u64,
+}
+
+impl<T> Kept<T> {
+    fn new(room: u64) -> Self {
+        Self { tiles: BTreeMap::new(), bytes: 0, room }
+    }
+
+    fn take(&mut self, nth: usize) -> Option<T> {
+        let (tile, bytes) = self.tiles.remove(&(nth as u32))?;
+        self.bytes -= bytes;
+        Some(tile)
+    }
+
+    /// Gives back a tile that it does not keep, if there is one.
+    fn put(&mut self, next: Option<u32>, tile: T, bytes: u64) -> Option<T> {
+        let Some(next) = next else { return Some(tile) };
+        self.tiles.insert(next, (tile, bytes));
+        self.bytes += bytes;
+        let mut dropped = None;
+        while self.bytes > self.room {
+            dropped = self.take(*self.tiles.last_key_value()?.0 as usize);
+        }
+        dropped
+    }
 }
 
 impl Table {
-    /// A table whose `cells`, which fill `region`, are all in memory.
-    pub fn constant(gather: Gather, dtype: DType, region: Region, cells: Buffer) -> Self {
-        Self { gather, dtype, cells: Cells::Constant(region, cells), stopped_at: None }
+    /// A table that fills `region`, and has yet to be [planned](Self::plan).
+    pub fn new(layout: Layout, region: Region, cell_bytes: usize) -> Self {
+        Self {
+            layout,
+            region,
+            cell_bytes,
+            reads: TableReads::default(),
+            takes: Vec::new(),
+            ends: VecDeque::new(),
+            done: 0,
+            kept: Kept::new(0),
+            peak_bytes: 0,
+            spare: Buffer::default(),
+            points: None,
+            source: None,
+        }
     }
 
-    /// A stored table, with a part for each of its bricks that the pass takes cells from.
-    pub fn stored(
-        gather: Gather,
-        dtype: DType,
-        layout: Layout,
-        parts: BTreeMap<BrickId, TablePart>,
-    ) -> Self {
-        let cache = Box::new(Cache { most_bytes: CACHE_BYTES, ..Cache::default() });
-        let cells = Cells::Stored { layout, parts, cache };
-        Self { gather, dtype, cells, stopped_at: None }
-    }
-
-    /// Makes room for the stored tiles that one of these tiles takes, if the next will take them too.
-    /// The pass goes along time first, so it may need room for all that such a lane of tiles takes.
-    pub(crate) fn recut_into(mut self, tiling: &Tiling, time_axis: usize) -> Self {
-        let positions = tiling.positions();
-        let Cells::Stored { parts, cache, .. } = &mut self.cells else { return self };
-        let has_list = self.gather.indices.iter().any(Index::is_list);
-        cache.takes_once =
-            !has_list && self.gather.project(&tiling.region).cells() == tiling.region.cells();
-        if positions.cells() > 1 {
-            let middle = Vec::from_iter(positions.0.iter().map(|it| (it.start + it.end - 1) / 2));
-            let bytes = |cells: &Region| -> u64 {
-                let taken = self.gather.taken(cells);
-                let of_part = |TablePart { tiling, .. }: &TablePart| {
-                    let mut touched = tiling.clone();
-                    touched.region = tiling.region.intersect(&taken.bounds)?;
-                    let each = tiling.largest_tile() * self.dtype.size() as u64;
-                    Some(taken.tiles(&touched).len() as u64 * each.max(LEAST_TILE_BYTES as u64))
+    /// Learns of every fill, in order. An operand lies beside cells that the pass reads in place.
+    pub fn plan<'a>(
+        &mut self,
+        fills: impl Iterator<Item = (&'a Gather, Region)>,
+        is_operand: bool,
+    ) {
+        // The latest take of each tile.
+        let mut latest = BTreeMap::<_, usize>::new();
+        for (gather, cells) in fills {
+            for tile in tiles_taken(&self.layout, &self.region, gather, &cells) {
+                let nth = self.takes.len();
+                let tile = match latest.insert((tile.brick, tile.position.clone()), nth) {
+                    Some(before) => {
+                        self.takes[before].next = Some(nth as u32);
+                        self.takes[before].tile
+                    }
+                    None => {
+                        self.reads.tiles.push(tile);
+                        self.reads.tiles.len() as u32 - 1
+                    }
                 };
-                parts.values().filter_map(of_part).sum()
+                self.takes.push(Take { tile, next: None });
+            }
+            self.ends.push_back(self.takes.len());
+        }
+        let mut best = self.rehearse(ROOMS[0]);
+        for &room in ROOMS[1..].iter().filter(|_| !is_operand) {
+            if 4 * best.0.len() > 5 * self.reads.tiles.len() {
+                let larger = self.rehearse(room);
+                best = if 4 * larger.0.len() <= 3 * best.0.len() { larger } else { best };
+            }
+        }
+        (self.reads.order, self.peak_bytes, self.kept.room) = best;
+    }
+
+    /// The readings that this much room leaves, the most bytes that are then held, and that room.
+    fn rehearse(&self, room: u64) -> (Vec<usize>, u64, u64) {
+        let (mut kept, mut order, mut peak) = (Kept::new(room), Vec::new(), 0);
+        for (nth, &Take { tile, next }) in self.takes.iter().enumerate() {
+            if kept.take(nth).is_none() {
+                order.push(tile as usize);
+            }
+            peak = peak.max(kept.bytes + self.bytes(tile));
+            kept.put(next, (), self.bytes(tile));
+        }
+        (order, peak, room)
+    }
+
+    fn bytes(&self, tile: u32) -> u64 {
+        let cells = self.reads.tiles[tile as usize].region.cells();
+        (cells * self.cell_bytes as u64).max(LEAST_TILE_BYTES)
+    }
+
+    pub fn reads(&self) -> &TableReads {
+        &self.reads
+    }
+
+    pub fn supply(&mut self, source: Box<dyn TableSource>) {
+        self.source = Some(source);
+    }
+
+    /// The most that it holds of decoded tiles, and of stored ones.
+    pub fn memory_bytes(&self) -> [u64; 2] {
+        [self.peak_bytes, self.source.as_ref().map_or(0, |it| it.memory_bytes())]
+    }
+
+    pub fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<()>> {
+        self.source.as_mut().map_or(Poll::Ready(Ok(())), |it| it.poll_ready(context))
+    }
+
+    /// Makes the next fill of the plan. After `Pending` it goes on where it stopped.
+    pub fn fill(&mut self, gather: &Gather, cells: &Region, into: &mut [u8]) -> Poll<Result<()>> {
+        let end = *self.ends.front().expect("the fill was planned");
+        let indices = Vec::from_iter(gather.indices.iter().map(|it| it.in_first_run(cells)));
+        if self.points.is_none() {
+            self.points = Sorted::of(&self.layout, &indices, cells, end - self.done);
+        }
+        while self.done < end {
+            let Take { tile, next } = self.takes[self.done];
+            let decoded = if let Some(decoded) = self.kept.take(self.done) {
+                decoded
+            } else {
+                let source = self.source.as_mut().expect("the table has been supplied");
+                ready!(source.read_next(&mut self.spare))?;
+                std::mem::take(&mut self.spare)
             };
-            let tile = tiling.tile(&middle);
-            let lane = bytes(&tile.with(time_axis, tiling.region.0[time_axis].clone()));
-            let lanes = positions.cells() / positions.len(time_axis);
-            let all: u64 = parts.values().map(|part| part.tiling.region.cells()).sum();
-            let is_shared = lane * lanes > SHARING_LANES * all * self.dtype.size() as u64;
-            // Runs are in one brick because they take the same tiles.
-            let outer = self.gather.indices.iter().find_map(Index::outer);
-            let runs = outer.filter(|&it| positions.len(it) > 1).map(|_| bytes(&tiling.region));
-            let wanted = is_shared.then_some(lane).into_iter().chain([bytes(&tile)]).chain(runs);
-            cache.most_bytes = wanted.filter(|&it| it <= RECUT_BYTES).fold(CACHE_BYTES, u64::max);
-        }
-        self
-    }
-
-    pub(crate) fn memory_bytes(&self) -> u64 {
-        let Cells::Stored { parts, cache, .. } = &self.cells else { return 0 };
-        let cells: u64 = parts.values().map(|part| part.tiling.region.cells()).sum();
-        cache.most_bytes.min(cells * self.dtype.size() as u64)
-    }
-
-    /// Frees the decoded tiles and closes the bricks, of which no more will be taken.
-    pub(crate) fn release(&mut self) {
-        if let Cells::Stored { parts, cache, .. } = &mut self.cells {
-            parts.clear();
-            **cache = Cache::default();
-        }
-    }
-
-    pub(crate) fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<()>> {
-        match (&mut self.cells, &self.stopped_at) {
-            (Cells::Stored { parts, .. }, Some((brick, _))) => {
-                parts.get_mut(brick).expect("a fill stops at a part").tiles.poll_ready(context)
+            let region = &self.reads.tiles[tile as usize].region;
+            let some = self.points.as_ref().map(|points| points.within(&self.layout, region));
+            let (from, to) = ((region, &decoded[..]), (cells, &mut *into));
+            halocline_kernels::gather_some(&indices, self.cell_bytes, from, to, some);
+            if let Some(dropped) = self.kept.put(next, decoded, self.bytes(tile)) {
+                self.spare = dropped;
             }
-            _ => Poll::Ready(Ok(())),
+            self.done += 1;
         }
-    }
-
-    /// Writes the cells that one tile of the pass takes. After `Pending` it goes on where it stopped.
-    pub(crate) fn fill(&mut self, tile: &Region, into: &mut [u8]) -> Poll<Result<()>> {
-        let Self { gather, dtype, cells, stopped_at } = self;
-        let mut spread = |region: &Region, cells: &[u8]| {
-            halocline_kernels::gather(&gather.indices, dtype.size(), (region, cells), (tile, into));
-        };
-        let (layout, parts, cache) = match cells {
-            Cells::Constant(region, cells) => {
-                spread(region, cells);
-                return Poll::Ready(Ok(()));
-            }
-            Cells::Stored { layout, parts, cache } => (layout, parts, cache),
-        };
-        let taken = gather.taken(tile);
-        for brick in layout.bricks(&taken.bounds) {
-            let Some(cells) = layout.clip(brick, &taken.bounds).filter(|it| taken.meets(it)) else {
-                continue;
-            };
-            let part = parts.get_mut(&brick).expect("the table has each brick that is taken from");
-            for position in part.tiling.touching(&cells).points() {
-                let region = part.tiling.tile(&position);
-                stopped_at.take_if(|it| (it.0, &it.1) == (brick, &position));
-                if stopped_at.is_none() && taken.meets(&region) {
-                    let cells = if cache.takes_once && taken.bounds.contains(&region) {
-                        let read = part.tiles.read(&position, &region, &mut cache.passing)?;
-                        read.map(|()| &cache.passing[..])
-                    } else {
-                        cache.get(&mut *part.tiles, &position, &region)?
-                    };
-                    let Poll::Ready(cells) = cells else {
-                        *stopped_at = Some((brick, position));
-                        return Poll::Pending;
-                    };
-                    spread(&region, cells);
-                }
-            }
-        }
+        self.points = None;
+        self.ends.pop_front();
         Poll::Ready(Ok(()))
     }
 }
 
-impl Cache {
-    /// The cells of the tile at this position, read from `source` unless they are here.
-    fn get(
-        &mut self,
-        source: &mut dyn TileSource,
-        position: &[u64],
-        region: &Region,
-    ) -> Poll<Result<&[u8]>> {
-        let tiles = &mut self.tiles;
-        // Tiles that are taken round and round come back as the oldest.
-        let oldest = tiles.back().filter(|(cached, _)| cached == region).map(|_| tiles.len() - 1);
-        let known = oldest.or_else(|| tiles.iter().position(|(cached, _)| cached == region));
-        if let Some(tile) = known.and_then(|at| tiles.remove(at)) {
-            tiles.push_front(tile);
-        } else {
-            let held: usize = tiles.iter().map(|(_, it)| it.len().max(LEAST_TILE_BYTES)).sum();
-            let oldest = if held as u64 >= self.most_bytes { tiles.pop_back() } else { None };
-            let mut cells = oldest.map(|(_, cells)| cells).unwrap_or_default();
-            ready!(source.read(position, region, &mut cells))?;
-            tiles.push_front((region.clone(), cells));
+/// The tiles of a table that fills `region`, of which some of a gather's cells take any.
+fn tiles_taken(
+    layout: &Layout,
+    region: &Region,
+    gather: &Gather,
+    cells: &Region,
+) -> Vec<TableTile> {
+    let (taken, mut tiles) = (gather.taken(cells), Vec::new());
+    for brick in layout.bricks(&taken.bounds) {
+        let Some(part) = layout.clip(brick, &taken.bounds).filter(|it| taken.meets(it)) else {
+            continue;
+        };
+        let stored = layout.tiling(&layout.clip(brick, region).expect("the table has that part"));
+        for position in stored.touching(&part).points_along(layout.time_axis) {
+            let region = stored.tile(&position);
+            tiles.extend(taken.meets(&region).then_some(TableTile { brick, position, region }));
         }
-        Poll::Ready(Ok(&tiles[0].1))
     }
-}
-
-/// A copy of `part` of the `cells` that fill `region`. The region may have no axes.
-pub fn cut(region: &Region, cells: &[u8], part: &Region, dtype: DType) -> Buffer {
-    let mut copy = Buffer::new(part.cells() as usize * dtype.size());
-    match part.rank() {
-        0 => copy.copy_from_slice(cells),
-        _ => copy_cells((region, cells), (part, &mut copy), dtype.size()),
-    }
-    copy
+    tiles
 }

@@ -71,3 +71,13 @@ impl Tile {
         Some(copy)
     }
 }
+
+/// A copy of `part` of the `cells` that fill `region`. The region may have no axes.
+pub fn cut(region: &Region, cells: &[u8], part: &Region, dtype: DType) -> Buffer {
+    let mut copy = Buffer::new(part.cells() as usize * dtype.size());
+    match part.rank() {
+        0 => copy.copy_from_slice(cells),
+        _ => copy_cells((region, cells), (part, &mut copy), dtype.size()),
+    }
+    copy
+}

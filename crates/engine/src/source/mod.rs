@@ -24,7 +24,7 @@ use tokio::time::timeout;
 
 use self::rebuild::Rebuilder;
 pub use self::{
-    open::OpenBrick,
+    open::{OpenBrick, Sequence},
     places::Places,
     run::{Run, run_length},
     supply::{Cache, Lane, Lockstep, Pace, Pinned, Supply, Turns, Voters},

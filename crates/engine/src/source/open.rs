@@ -4,6 +4,7 @@
 //! caller then gives up its core, waits for [`TileSource::poll_ready`], and reads that tile again.
 
 mod pin;
+mod sequence;
 
 use std::{
     collections::BTreeMap,
@@ -19,6 +20,7 @@ use halocline_kernels::tile;
 use halocline_pass::TileSource;
 use halocline_store::{Brick, Buffer, Contents, Entry, Extents, Packer};
 
+pub use self::sequence::Sequence;
 use super::{Pinned, Run, Source, Voters, supply::Window};
 use crate::{
     local::Sharing,
@@ -200,6 +202,11 @@ impl OpenBrick {
             let positions = self.contents.tiling.positions();
             own.read_ahead(window.into_rest().map(|number| positions.point(number)));
         }
+    }
+
+    fn own_extents(&mut self) -> Option<Arc<Extents>> {
+        let own = self.own.as_ref()?;
+        Some(self.extents.get_or_insert_with(|| own.extents().into()).clone())
     }
 
     fn last_read(&self) -> &[u8] {

@@ -40,7 +40,12 @@ impl Axis {
 }
 
 /// Where the loops start, and two or more of them, outermost first. `None` if no cell is written.
-pub(super) fn plan(indices: &[Index], from: &Region, to: &Region) -> Option<(Place, Vec<Axis>)> {
+pub(super) fn plan(
+    indices: &[Index],
+    from: &Region,
+    to: &Region,
+    some: Option<(usize, &[u32])>,
+) -> Option<(Place, Vec<Axis>)> {
     if to.cells() == 0 {
         return None;
     }
@@ -56,14 +61,14 @@ pub(super) fn plan(indices: &[Index], from: &Region, to: &Region) -> Option<(Pla
             }
             Index::Runs { .. } => {
                 let indices = indices.iter().map(|index| index.in_first_run(to));
-                return plan(&Vec::from_iter(indices), from, to);
+                return plan(&Vec::from_iter(indices), from, to, some);
             }
         }
     }
     // Innermost first, until the end.
     let mut axes: Vec<Axis> = Vec::with_capacity(to.rank() + 2);
     let (mut pitch, mut written) = (1, 1);
-    for (cells, follower) in to.0.iter().zip(followers).rev() {
+    for (own, (cells, follower)) in to.0.iter().zip(followers).enumerate().rev() {
         let len = (cells.end - cells.start) as usize;
         let whole = Run { first: Place::default(), len, step: 0, pitch };
         let runs = match follower[..] {
@@ -71,7 +76,15 @@ pub(super) fn plan(indices: &[Index], from: &Region, to: &Region) -> Option<(Pla
                 let start = i128::from(cells.start) + i128::from(offset);
                 along(start - i128::from(held.start), held, Run { step, ..whole })
             }
-            [.., (_, _, step)] => lookup(cells.clone().map(|x| place(&follower, x)), step, pitch),
+            [.., (_, _, step)] => {
+                let held = |x: usize| Some((x, place(&follower, cells.start + x as u64)?));
+                match some.filter(|it| it.0 == own) {
+                    Some((_, some)) => {
+                        lookup(some.iter().filter_map(|&x| held(x as usize)), step, pitch)
+                    }
+                    None => lookup((0..len).filter_map(held), step, pitch),
+                }
+            }
             [] => vec![whole],
         };
         let axis = Axis { runs, is_dense: written == pitch };
@@ -110,9 +123,9 @@ fn place(lookups: &[(&Index, &Range<u64>, usize)], x: u64) -> Option<usize> {
 }
 
 /// The places that are held, in runs that stay on one place or rise by one.
-fn lookup(places: impl Iterator<Item = Option<usize>>, step: usize, pitch: usize) -> Vec<Run> {
+fn lookup(places: impl Iterator<Item = (usize, usize)>, step: usize, pitch: usize) -> Vec<Run> {
     let mut runs: Vec<Run> = Vec::new();
-    for (x, from) in places.enumerate().filter_map(|(x, from)| Some((x, from?))) {
+    for (x, from) in places {
         let at = Place { from, to: x * pitch };
         if let Some(run) = runs.last_mut().filter(|run| run.first.to + run.len * pitch == at.to) {
             if run.len == 1 && run.first.from == at.from {

@@ -16,9 +16,20 @@ const REPEAT: usize = 8192;
 ///
 /// `from` is a box of the table. Cells have `size` bytes, and need no alignment.
 pub fn gather(indices: &[Index], size: usize, from: (&Region, &[u8]), to: (&Region, &mut [u8])) {
+    gather_some(indices, size, from, to, None);
+}
+
+/// The same, given an axis that is looked up, and in order the only places along it that `from` can serve.
+pub fn gather_some(
+    indices: &[Index],
+    size: usize,
+    from: (&Region, &[u8]),
+    to: (&Region, &mut [u8]),
+    some: Option<(usize, &[u32])>,
+) {
     assert_eq!(from.1.len() as u64, from.0.cells() * size as u64, "`from` fills its region");
     assert_eq!(to.1.len() as u64, to.0.cells() * size as u64, "`to` fills its region");
-    let Some((first, axes)) = loops::plan(indices, from.0, to.0) else { return };
+    let Some((first, axes)) = loops::plan(indices, from.0, to.0, some) else { return };
     let (from, to) = (&from.1[first.from * size..], &mut to.1[first.to * size..]);
     match size {
         1 => spread::<1>(&axes, from, to),

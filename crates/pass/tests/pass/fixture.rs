@@ -1,9 +1,11 @@
 //! An array in memory, and passes over its bricks.
 
+use std::collections::VecDeque;
 use std::sync::{
     Arc,
     atomic::{AtomicU64, Ordering::Relaxed},
 };
+use std::task::Context;
 use std::task::Poll;
 
 use halocline_core::{
@@ -11,7 +13,7 @@ use halocline_core::{
     Schema, Stencil, StencilKind, Stored, copy_cells,
 };
 use halocline_kernels::Generator;
-use halocline_pass::{Buffer, Builder, FinishedScan, Goal, Input, TileSource, cut};
+use halocline_pass::{Buffer, Builder, FinishedScan, Goal, Input, TableSource, TileSource, cut};
 use halocline_reference::Array;
 use serde_json::Value;
 
@@ -101,6 +103,12 @@ impl Source {
             builder.add(operator, brick, input);
         }
         let mut pass = builder.build();
+        let reads = pass.table_reads().map(|(table, all)| {
+            (table, all.order.iter().map(|&it| all.tiles[it].region.clone()).collect())
+        });
+        for (table, regions) in Vec::from_iter(reads) {
+            pass.supply(table, Box::new(InOrder(self.clone(), regions)));
+        }
         let (mut cells, mut delivered) = (vec![0; self.cells.len()], Vec::new());
         let mut has_more = true;
         while has_more {
@@ -126,6 +134,23 @@ impl TileSource for Source {
         self.reads.fetch_add(1, Relaxed);
         *cells = self.part(part);
         Poll::Ready(Ok(()))
+    }
+}
+
+/// A source as a table, with the tiles that are still to be read.
+struct InOrder(Source, VecDeque<Region>);
+
+impl TableSource for InOrder {
+    fn read_next(&mut self, cells: &mut Buffer) -> Poll<Result<()>> {
+        self.0.read(&[], &self.1[0], cells).map_ok(|()| drop(self.1.pop_front()))
+    }
+
+    fn poll_ready(&mut self, _: &mut Context) -> Poll<Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn memory_bytes(&self) -> u64 {
+        0
     }
 }
 

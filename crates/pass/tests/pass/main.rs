@@ -3,8 +3,8 @@
 mod fixture;
 
 use fixture::{Source, cumsum, smooth};
-use halocline_core::{Action, DType, Gather, Index, Region, Scan, ScanKind, Stored};
-use halocline_pass::{Goal, Halo, Input, ScanStart, Table, TablePart};
+use halocline_core::{Action, Gather, Index, Region, Scan, ScanKind, Stored};
+use halocline_pass::{Goal, Halo, Input, ScanStart};
 use serde_json::json;
 
 const ONE_BRICK: u64 = 1 << 20;
@@ -141,10 +141,7 @@ fn a_table_is_spread_over_the_brick_and_each_of_its_tiles_is_read_once() {
         table: halocline_core::Table::Stored(Stored::Source(0)),
         indices: vec![Index::Fixed(9), along(1), along(2)],
     };
-    let part = TablePart { tiling: source.layout.tiling(&day), tiles: Box::new(source.clone()) };
-    let parts = [(source.layout.brick_at(&[0, 0, 0]), part)].into();
-    let table = Table::stored(gather.clone(), DType::Float32, (*source.layout).clone(), parts);
-    let chain = vec![(Action::Gather(gather), Input::Table(table))];
+    let chain = vec![(Action::Gather(gather), Input::Table((*source.layout).clone(), all.clone()))];
     let outcome = source.run_alone(all, chain, Goal::cells(all));
     assert!(outcome.cells == source.part(&day).repeat(all.len(0) as usize));
     assert_eq!(source.take_reads(), tiles(&source, &day));

@@ -59,10 +59,11 @@ impl Voters {
         Self { supply: supply.clone(), nodes: nodes.into(), all_lack: false, lockstep: None }
     }
 
-    /// Those of them that are not among the `replicas` of a table's shard.
-    pub fn lacking(self, replicas: &[Peer]) -> Self {
-        let nodes = self.nodes.iter().filter(|node| !replicas.contains(node)).cloned().collect();
-        Self { nodes, all_lack: true, ..self }
+    /// Those of them that are among the `replicas` of a table's shard if this node is, or else the others.
+    pub fn placed_alike(self, replicas: &[Peer]) -> Self {
+        let all_lack = !replicas.contains(self.supply.local.me());
+        let nodes = self.nodes.iter().filter(|node| replicas.contains(node) != all_lack);
+        Self { nodes: nodes.cloned().collect(), all_lack, ..self }
     }
 
     /// The holder and the keepers of a shard in a stripe.

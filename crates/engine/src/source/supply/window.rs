@@ -185,6 +185,12 @@ impl Window {
         Poll::Ready(Some(numbers.zip(tiles.chain(repeat(Bytes::new()))).collect()))
     }
 
+    /// Asks for one stretch, which the caller has room for, and which is the `nth` that it wants of the brick.
+    pub fn ask_at_once(mut self, run: Run, nth: usize) -> BoxFuture<'static, Option<Vec<Bytes>>> {
+        self.turn += nth;
+        self.ask(run, self.own.is_some() && !self.source.is_shared(self.is_cold))
+    }
+
     fn bytes(&self, run: &Run) -> u64 {
         self.own.as_ref().map_or(run.most_bytes(), |own| own.stored_bytes(&run.tiles))
     }

@@ -30,7 +30,7 @@ pub fn input_bytes(
             | Action::Run(_)
             | Action::Lines(_)
             | Action::Blocks(_) => 0,
-            Action::Gather(gather) => tables.cells_in_memory(gather, &cells) * dtype.size() as u64,
+            Action::Gather(gather) => tables.input_bytes(gather, &cells, dtype.size() as u64),
             Action::Scan(scan) => {
                 // A piece of a chunk needs a seed as well as a carry.
                 let partials = plan.layout().cuts[scan.axis].pieces().min(2);

@@ -85,9 +85,7 @@ impl Exchange {
                 (Action::Read(_), _) => {
                     Input::Stored(Box::new(bricks.remove(&operator).expect("it is open")))
                 }
-                (Action::Gather(gather), _) => Input::Table(
-                    self.tables.fetch((brick, operator), gather, &demand.cells, account).await?,
-                ),
+                (Action::Gather(gather), _) => self.tables.input(gather)?,
                 (
                     Action::Map(_)
                     | Action::Chain(_)
@@ -109,18 +107,14 @@ impl Exchange {
                 }
                 _ => unreachable!("making its key checked what the operator was supplied with"),
             };
-            let is_table = matches!(input, Input::Table(_));
-            let add = move || {
-                builder.add(operator, &cells, input);
-                builder
-            };
-            builder = if is_table { self.tables.search(add).await } else { add() };
+            builder.add(operator, &cells, input);
         }
-        let pass = if builder.tiles() <= FEW_TILES && !self.tables.has_long_lists() {
+        let pass = if builder.tiles() <= FEW_TILES && self.tables.are_quick() {
             builder.build()
         } else {
             account.compute(self.context.local.workers(), || builder.build()).await
         };
+        let pass = self.tables.supply(pass, brick, account).await?;
         Ok(Launched { pass, fingerprints: launch.fingerprints, totals: self.totals.clone() })
     }
 }

@@ -1,30 +1,40 @@
-//! Getting hold of the cells that a brick takes from an array on another grid, or from the plan.
+//! Getting hold of the cells that a pass takes from an array on another grid.
 //!
-//! A table's tiles are read from this node's disk if they are there. Others come from the supply
-//! before the pass, once for all of this node's bricks that take them, and stay compressed until they
-//! are needed. Those of a brick's voters that lack them share one reading.
+//! Most tables' tiles stream to the pass through the supply, in the order in which it takes them. Its
+//! voters that have a copy share one reading, and so do those that lack one.
+//!
+//! Many bricks take the same tiles of a *repeated* table, such as a mask or a climatology. Those are
+//! read from this node's disk if they are there, and are otherwise fetched once for all of its bricks.
 
-use std::{ops::Range, sync::Arc};
-
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use halocline_core::{
-    Action, BrickId, Choice, Digest, Gather, Index, Region, Result, Table, Taken, Tiling, error,
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
 };
-use halocline_pass::{TablePart, TileSource};
+
+use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
+use halocline_core::{
+    Action, BrickId, Choice, Digest, Gather, Index, Operator, Region, Result, Stored, Table, error,
+};
+use halocline_pass::{Input, Pass, TableReads};
 use halocline_platform::Account;
 use tokio::sync::Semaphore;
 
 use super::answers::Answers;
 use crate::{
-    source::{OpenBrick, Source},
-    wire::{Kept, Named},
+    source::{OpenBrick, Sequence, Source},
+    wire::{Kept, Named, STRETCH_BYTES},
     worker::{context::Context, plan::FormulaPlan},
 };
 
-/// The bricks of a table that one brick gets at once.
-const AT_ONCE: usize = 4;
+/// The bricks of a table that one pass opens at once.
+const AT_ONCE: usize = 16;
 /// Going through this many places takes less time than waiting for a turn on a busy core.
 const FEW_PLACES: usize = 1024;
+/// What a pass reserves for the tiles that are on their way from all its tables.
+const ARRIVING_BYTES: u64 = 8 << 20;
+/// What an open brick counts as, which bounds the files that waiting passes hold, and the most that
+/// those of one gather do.
+const OPEN_BYTES: [u64; 2] = [128 << 10, 32 << 20];
 
 #[derive(Clone)]
 pub struct Tables {
@@ -32,12 +42,14 @@ pub struct Tables {
     plan: Arc<FormulaPlan>,
     answers: Answers,
     has_long_lists: bool,
+    repeated: Arc<BTreeSet<Stored>>,
     opening_turns: Arc<Semaphore>,
 }
 
 impl Tables {
     pub fn new(context: Arc<Context>, plan: Arc<FormulaPlan>, answers: Answers) -> Self {
-        let indices = plan.formula().operators.iter().flat_map(|it| match &it.action {
+        let operators = &plan.formula().operators;
+        let indices = operators.iter().flat_map(|it| match &it.action {
             Action::Gather(gather) => &gather.indices[..],
             _ => &[],
         });
@@ -46,13 +58,16 @@ impl Tables {
             _ => 0,
         });
         let has_long_lists = places.sum::<usize>() > FEW_PLACES;
+        let repeated = Arc::new(operators.iter().filter_map(|it| repeats(&plan, it)).collect());
         let workers = context.local.workers();
         let opening_turns = Arc::new(Semaphore::new(workers.cores() + workers.disks()));
-        Self { has_long_lists, opening_turns, context, plan, answers }
+        Self { has_long_lists, repeated, opening_turns, context, plan, answers }
     }
 
-    pub fn has_long_lists(&self) -> bool {
-        self.has_long_lists
+    /// Whether a pass of few tiles finds in no time which of the tables' tiles it takes.
+    pub fn are_quick(&self) -> bool {
+        let is_small = self.context.resources.output_account().priority().is_small();
+        !self.has_long_lists && (is_small || self.plan.formula().layout.is_none())
     }
 
     /// Does work that goes through the formula's lists of places. If they are long it takes a turn on
@@ -67,11 +82,15 @@ impl Tables {
         self.search(move || plan.table_hash(operator, &gather, &cells)).await
     }
 
-    /// How many of a table's cells must be held in memory for some cells: those that are not on this disk.
-    pub fn cells_in_memory(&self, gather: &Gather, cells: &Region) -> u64 {
-        let (taken, local) = (gather.taken(cells), &self.context.local);
-        let Table::Stored(array) = &gather.table else { return taken.bounds.cells() };
+    /// What a pass holds, before it starts, for some of a gather's cells, which have this size.
+    pub fn input_bytes(&self, gather: &Gather, cells: &Region, size: u64) -> u64 {
+        let Table::Stored(array) = &gather.table else { return 0 };
         let Ok(Kept { layout, located, region, .. }) = self.plan.table(*array) else { return 0 };
+        if !self.repeated.contains(array) {
+            let bricks = layout.positions(&gather.project(cells)).cells();
+            return bricks.saturating_mul(OPEN_BYTES[0]).min(OPEN_BYTES[1]);
+        }
+        let (taken, local) = (gather.taken(cells), &self.context.local);
         let is_elsewhere = |&brick: &BrickId| {
             !local.replicas(&located.placement, layout.shard_of(brick)).all().contains(local.me())
         };
@@ -80,116 +99,102 @@ impl Tables {
             let stored = layout.tiling(&layout.clip(brick, region)?);
             Some(taken.tiles(&layout.tiling(&part)).len() as u64 * stored.largest_tile())
         };
-        layout.bricks(&taken.bounds).filter(is_elsewhere).filter_map(fetched).sum()
+        layout.bricks(&taken.bounds).filter(is_elsewhere).filter_map(fetched).sum::<u64>() * size
     }
 
-    /// Gets all that some of a gather's cells take of its table, for a pass over the brick `taker`.
-    pub async fn fetch(
-        &self,
-        (taker, operator): (BrickId, usize),
-        gather: &Gather,
-        cells: &Region,
-        account: &Account,
-    ) -> Result<halocline_pass::Table> {
-        let dtype = self.plan.operator(operator).dtype;
-        let table = match &gather.table {
-            Table::Constant(region, all) => {
-                let taken = gather.project(cells);
-                let cells = halocline_pass::cut(region, all, &taken, dtype);
-                return Ok(halocline_pass::Table::constant(gather.clone(), dtype, taken, cells));
+    /// What a pass is told of a gather's table as it is built.
+    pub fn input(&self, gather: &Gather) -> Result<Input> {
+        let Table::Stored(array) = gather.table else { return Ok(Input::Nothing) };
+        self.plan.table(array).map(|it| Input::Table(it.layout.clone(), it.region.clone()))
+    }
+
+    /// Opens all that a pass over the brick `taker` will read of its tables.
+    pub async fn supply(&self, mut pass: Pass, taker: BrickId, account: &Account) -> Result<Pass> {
+        let arriving =
+            (ARRIVING_BYTES / pass.table_reads().count().max(1) as u64).max(STRETCH_BYTES);
+        let source = |(array, reads): (Stored, &TableReads)| {
+            let (is_repeated, reads) = (self.repeated.contains(&array), reads.clone());
+            async move {
+                let table = self.plan.table(array)?;
+                let mut positions = BTreeMap::<_, Vec<_>>::new();
+                for tile in &reads.tiles {
+                    positions.entry(tile.brick).or_default().push(tile.position.clone());
+                }
+                let open = |(brick, positions): (BrickId, Vec<Vec<u64>>)| async move {
+                    let held = is_repeated.then_some(positions);
+                    Result::<_>::Ok((brick, self.open(table, brick, held, taker, account).await?))
+                };
+                let opening = stream::iter(positions).map(open).buffer_unordered(AT_ONCE);
+                let (bricks, arriving) =
+                    (opening.try_collect().await?, if is_repeated { 0 } else { arriving });
+                let sequence = self.search(move || Sequence::new(bricks, &reads, arriving));
+                Result::<_>::Ok((array, sequence.await))
             }
-            Table::Stored(array) => self.plan.table(*array)?,
         };
-        let (own, cells, layout) = (gather.clone(), cells.clone(), table.layout.clone());
-        let finding = self.search(move || {
-            let taken = own.taken(&cells);
-            let is_taken = |&brick: &BrickId| {
-                layout.clip(brick, &taken.bounds).is_some_and(|part| taken.meets(&part))
-            };
-            (Vec::from_iter(layout.bricks(&taken.bounds).filter(is_taken)), Arc::new(taken))
-        });
-        let (bricks, taken) = finding.await;
-        let taken = &taken;
-        let get = |brick| async move {
-            Result::<_>::Ok((
-                brick,
-                self.part(table, brick, (gather, taken), taker, account).await?,
-            ))
-        };
-        let parts = stream::iter(bricks).map(get).buffer_unordered(AT_ONCE).try_collect().await?;
-        Ok(halocline_pass::Table::stored(gather.clone(), dtype, table.layout.clone(), parts))
+        let sources = Vec::from_iter(pass.table_reads().map(source));
+        for (array, source) in try_join_all(sources).await? {
+            pass.supply(array, Box::new(source));
+        }
+        Ok(pass)
     }
 
     /// Opens this node's copy of a table's brick. Long lists open thousands, and so take turns. They
     /// would otherwise fill the threads for I/O, which write the catalog's log and yield to no others.
-    async fn open(&self, source: &Source, brick: Named) -> Option<OpenBrick> {
+    async fn open_here(&self, source: &Source, brick: Named) -> Option<OpenBrick> {
         let _turn =
             if self.has_long_lists { self.opening_turns.acquire().await.ok() } else { None };
         source.open_if_sound_here(brick).await
     }
 
-    /// What a gather has `taken` of one of a table's bricks.
-    async fn part(
+    /// Opens one of a table's bricks. If this node lacks it, any tiles that are to be `held` come too.
+    async fn open(
         &self,
-        Kept { cells, layout, region, located }: &Kept,
+        Kept { cells, layout, located, .. }: &Kept,
         brick: BrickId,
-        (gather, taken): (&Gather, &Arc<Taken>),
+        held: Option<Vec<Vec<u64>>>,
         taker: BrickId,
         account: &Account,
-    ) -> Result<TablePart> {
-        let shard = cells.shard(layout.shard_of(brick));
-        let lacking = || error!(Internal, "the table lacks brick {brick}");
+    ) -> Result<OpenBrick> {
+        let (Context { local, sources, .. }, shard) =
+            (&*self.context, cells.shard(layout.shard_of(brick)));
         let unmade = || error!(Unavailable, "an earlier stage could not make brick {brick}");
         let &manifest = located.manifests.get(&shard.index).ok_or_else(unmade)?;
-        let stored = layout.tiling(&layout.clip(brick, region).ok_or_else(lacking)?);
-        let part =
-            whole_groups(gather, &stored, layout.clip(brick, &taken.bounds).ok_or_else(lacking)?);
-
-        let (local, tiling) = (&self.context.local, layout.tiling(&part));
         let replicas = local.replicas(&located.placement, shard.index);
         let replicas = replicas.choose(Choice::turn(local.platform.host.random()));
-        let source = Source::new(local, shard, &replicas, account)
+        let alone = Source::new(local, shard, &replicas, account)
             .striped(located.stripe_of(shard.index).is_some());
-        let (taken, searched) = (taken.clone(), tiling.clone());
-        // Any other stage's tables are operands, which many bricks take and so find cached.
-        let (reads_ahead, time_axis) = (self.plan.formula().layout.is_some(), layout.time_axis);
-        let searching = self.search(move || {
-            let (numbers, all) = (taken.tiles(&searched), searched.positions());
-            let is_taken = |it: &Vec<u64>| numbers.binary_search(&all.place(it)).is_ok();
-            let ahead =
-                reads_ahead.then(|| Vec::from_iter(all.points_along(time_axis).filter(is_taken)));
-            (Digest::of_value(&(shard, brick, &part, &numbers)), numbers, ahead)
-        });
-        let (name, numbers, ahead) = searching.await;
+        let voters = self.context.voters(taker).map(|it| it.placed_alike(&replicas));
+        let shared = alone.clone().shared_with(voters);
+        let source =
+            if held.is_some() { alone } else { shared.clone().among(sources.bricks_a_node) };
         if replicas.contains(local.me())
-            && let Some(mut brick) = self.open(&source, Named::InManifest { manifest, brick }).await
+            && let Some(own) = self.open_here(&source, Named::InManifest { manifest, brick }).await
         {
-            if let Some(ahead) = ahead {
-                brick.read_ahead(&mut ahead.into_iter());
-            }
-            return Ok(TablePart { tiling, tiles: Box::new(brick) });
+            return Ok(own);
         }
-        // Only a whole tile has a hash that its sender did not make.
-        let (all, wanted) = (stored.positions(), tiling.positions());
-        let tiles = numbers.iter().map(|&number| all.place(&wanted.point(number))).collect();
-        let voters = self.context.voters(taker).map(|it| it.lacking(&replicas));
-        let shared = source.clone().shared_with(voters);
+        let mut held = held.unwrap_or_default();
+        held.sort_unstable();
+        let name = Digest::of_value(&(shard, brick, &held));
         let fetching = async move {
-            let entry = shared.manifest(manifest).await?.entry(brick)?;
-            Ok(shared.open(entry).await?.load(tiles).await)
+            let open = shared.open(shared.manifest(manifest).await?.entry(brick)?).await?;
+            let numbers = held.iter().map(|it| open.contents().number(it) as u64).collect();
+            Ok(open.load(numbers).await)
         };
-        let tiles = self.answers.table_tiles(name, fetching.boxed()).await?;
-        Ok(TablePart { tiling, tiles: Box::new(source.open_pinned(tiles)) })
+        Ok(source.open_pinned(self.answers.table_tiles(name, fetching.boxed()).await?))
     }
 }
 
-/// Taking whole tiles of groups makes a year with a leap day and one without want the same part.
-fn whole_groups(gather: &Gather, stored: &Tiling, mut part: Region) -> Region {
-    for (axis, index) in gather.indices.iter().enumerate() {
-        if matches!(index, Index::Lookup { .. }) {
-            let Range { start, end } = stored.touching(&part).0[axis];
-            part.0[axis] = stored.span(axis, start).start..stored.span(axis, end - 1).end;
-        }
-    }
-    part
+/// The table of a gather, if bricks take the same cells of it: those along an axis that it does not
+/// follow, or those of a source's grid that look it up by groups.
+fn repeats(plan: &FormulaPlan, Operator { action, wanted, .. }: &Operator) -> Option<Stored> {
+    let Action::Gather(gather @ Gather { table: Table::Stored(array), indices }) = action else {
+        return None;
+    };
+    let outers = indices.iter().map(Index::outer);
+    let followed = BTreeSet::from_iter(gather.axes().chain(outers).flatten());
+    let bricks = plan.layout().positions(wanted);
+    let is_spread =
+        (0..bricks.rank()).any(|axis| bricks.len(axis) > 1 && !followed.contains(&axis));
+    let is_looked_up = plan.formula().layout.is_none() && indices.iter().any(Index::is_list);
+    (is_spread || is_looked_up).then_some(*array)
 }

@@ -99,15 +99,7 @@ impl<'a> RimPasses<'a> {
                     let (slices, dtype) = (slices.collect(), this.dtype);
                     Input::Stored(Box::new(SliceSource { slices, dtype }))
                 }
-                (Action::Gather(gather), _) => {
-                    let (demand, account) =
-                        (builder.demand(operator, &cells), context.resources.exchange_account());
-                    Input::Table(
-                        tables
-                            .fetch((inputs.brick(), operator), gather, &demand.cells, account)
-                            .await?,
-                    )
-                }
+                (Action::Gather(gather), _) => tables.input(gather)?,
                 (Action::Scan(scan), Supplied::Carry(carry)) => {
                     let carry = ScanOperator::new(self.exchange, operator)
                         .fill_in(inputs.brick(), carry.clone())
@@ -121,7 +113,8 @@ impl<'a> RimPasses<'a> {
             };
             builder.add(operator, &cells, input);
         }
-        Ok(Some(context.compute_for_exchange(|| builder.build()).await))
+        let pass = context.compute_for_exchange(|| builder.build()).await;
+        tables.supply(pass, inputs.brick(), context.resources.exchange_account()).await.map(Some)
     }
 }
 
