@@ -21,9 +21,14 @@ use crate::{
 
 /// A portion has about this many results.
 const PORTION_CELLS: u64 = 1 << 17;
-/// But it has at least as many groups as this many tiles have steps, because a tile is read again
+/// If each node has whole columns, no totals travel, and it has all the groups while they give this many.
+const COLUMN_CELLS: u64 = 1 << 20;
+/// It has at least as many groups as this many tiles have steps, because a tile is read again
 /// for each portion that it has members of.
 const PORTION_TILES: u64 = 4;
+
+/// A portion that is cut smaller for the sake of a chain still takes this many cells of each brick.
+const LEAST_CHAINED_CELLS: u64 = 1 << 18;
 
 /// A brick asks for this many portions at once, or fewer if their totals would pass these bytes.
 const PORTIONS_AT_ONCE: u64 = 8;
@@ -37,7 +42,7 @@ pub fn in_flight(
     cells: &Region,
 ) -> (usize, u64) {
     let (layout, reads) = (plan.layout(), plan.operator(operator).reads());
-    let portions = divide(layout, reduce.axis, cells.0[reduce.axis].start, cells);
+    let portions = divide(plan, operator, reduce.axis, cells);
     let results = portions.iter().map(|(_, boxes)| boxes.iter().map(Region::cells).sum());
     let totals = layout.positions(&reads).len(reduce.axis).min(LEAST_LEAVES);
     let size = partials::reducer(plan, operator, reduce).total_size().max(1);
@@ -64,18 +69,24 @@ pub fn lanes(layout: &Layout, axis: usize, cells: &Region) -> Vec<Region> {
 }
 
 /// The portions of the results in `cells`, each with the box of results of each of its lanes.
-/// Group 0 lies at `origin` on the axis.
 pub fn divide(
-    layout: &Layout,
+    plan: &FormulaPlan,
+    operator: usize,
     axis: usize,
-    origin: u64,
     cells: &Region,
 ) -> Vec<(Portion, Vec<Region>)> {
+    let (layout, this) = (plan.layout(), plan.operator(operator));
     let (lanes, along) = (lanes(layout, axis, cells), &cells.0[axis]);
     let cross_section = lanes.iter().map(|lane| lane.cells() / lane.len(axis)).fold(1, u64::max);
-    let most_groups = (PORTION_CELLS / cross_section).max(PORTION_TILES * layout.cuts[axis].tile);
+    let is_local = axis == layout.time_axis && layout.deals_columns();
+    let most_cells = if is_local { COLUMN_CELLS } else { PORTION_CELLS };
+    let most_groups = (most_cells / cross_section).max(PORTION_TILES * layout.cuts[axis].tile);
     let groups_each = cells.len(axis).div_ceil(cells.len(axis).div_ceil(most_groups));
     let lanes_each = (PORTION_CELLS / (cross_section * groups_each)).max(1) as usize;
+    let least_lanes = LEAST_CHAINED_CELLS.div_ceil(cross_section * layout.cuts[axis].brick);
+    let chained = lanes.len().div_ceil(chains_a_column(layout, &this.reads(), axis));
+    let (lanes_each, origin) =
+        (lanes_each.min(chained.max(least_lanes as usize)), this.domain.0[axis].start);
     let mut portions = Vec::new();
     for first in (0..lanes.len()).step_by(lanes_each) {
         let last = lanes.len().min(first + lanes_each);
@@ -87,6 +98,15 @@ pub fn divide(
         }
     }
     portions
+}
+
+/// How many portions a column needs if all nodes are to have work. The pieces of a chunk are added in a
+/// chain, so one portion keeps only one piece's nodes busy. Several follow each other down the chain.
+fn chains_a_column(layout: &Layout, reads: &Region, axis: usize) -> usize {
+    let bricks = layout.positions(reads);
+    let pieces = layout.cuts[axis].pieces().min(bricks.len(axis));
+    let wanted = (2 * u64::from(layout.shard_count()) * pieces).div_ceil(bricks.cells());
+    if pieces > 1 { wanted.min(PORTIONS_AT_ONCE) as usize } else { 1 }
 }
 
 /// A portion's total in the making, over bricks that follow each other along the axis.

@@ -26,8 +26,8 @@ use crate::{
 
 /// A total is stored only if it has at most one in this many of the cells that went into it.
 const STORED_SHARE: u64 = 16;
-/// The most bricks that are added up at once: as many as a block of the tree has leaves.
-const BRICKS_AT_ONCE: usize = 8;
+/// The most bricks that are added up at once, all of which are then open.
+const BRICKS_AT_ONCE: usize = 64;
 
 /// One reduction of a run's formula.
 pub struct ReduceOperator<'a> {
@@ -69,8 +69,8 @@ impl<'a> ReduceOperator<'a> {
             assert_eq!(results.lanes.len(), boxes.len(), "a portion has results for each lane");
             Ok(Vec::from_iter(boxes.into_iter().zip(results.lanes)))
         };
-        let layout = self.exchange.plan.layout();
-        let portions = portions::divide(layout, self.reduce.axis, self.origin(), cells);
+        let portions =
+            portions::divide(&self.exchange.plan, self.operator, self.reduce.axis, cells);
         let (at_once, _) =
             portions::in_flight(&self.exchange.plan, self.operator, self.reduce, cells);
         stream::iter(portions).map(ask).buffer_unordered(at_once).try_concat().await
