@@ -23,7 +23,7 @@ pub struct Blocks {
 
 impl Blocks {
     /// The most cells in a block.
-    pub const CELLS: u64 = 256;
+    pub const CELLS: u64 = 1 << 12;
 
     /// The cells of `domain` that go into some results.
     pub fn reads(&self, domain: &Region, cells: &Region) -> Region {

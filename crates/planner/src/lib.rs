@@ -8,6 +8,7 @@
 //! 2. `stages` finds the cells that are wanted of each operator, chooses the operators to store,
 //!    and writes a [`Formula`] for each of those.
 
+mod align;
 mod graph;
 mod grids;
 mod groups;

@@ -14,8 +14,8 @@ use crate::{
     value::Value,
 };
 
-/// The totals along one axis of a window this short are as large as the cells.
-const SHORT_WINDOW: u64 = 4;
+/// Along one axis, the totals of a window this short cost more to send than the cells.
+const SHORT_WINDOW: u64 = 16;
 
 impl Lowering<'_> {
     pub(super) fn coarsen(&mut self, mut value: Value, coarsen: &Coarsen) -> Result<Value> {
@@ -96,9 +96,10 @@ impl Lowering<'_> {
         });
         let stays = (0..cells.rank())
             .all(|it| keeps_step(&cells.0[it], blocks.windows[it], layout.cuts[it], cuts[it]));
-        let reduced = Vec::from_iter(blocks.windows.iter().filter(|&&window| window > 1));
-        let has_large_totals = matches!(reduced[..], [_, .., &last] if last <= SHORT_WINDOW);
-        if !(has_large_totals || (is_stored && stays)) {
+        // Reductions along several axes store a sum and a count between each two, and read twice for those.
+        let mut reduced = blocks.windows.iter().filter(|&&window| window > 1);
+        let is_short = reduced.next().is_some_and(|&window| window <= SHORT_WINDOW);
+        if !(reduced.next().is_some() || is_stored && (stays || is_short)) {
             return Ok(None);
         }
 
@@ -111,7 +112,11 @@ impl Lowering<'_> {
         let input =
             frame.spread(value.operator, &Vec::from_iter(shift.iter().enumerate().map(back)))?;
         let dtype = if fold == Fold::Count { DType::Int64 } else { value.schema.dtype };
+        let windows = blocks.windows.clone();
         let operator = frame.add(Action::Blocks(blocks), &[input], dtype)?;
+        if !stays {
+            self.graph.align_grid(input, &windows, &results);
+        }
         let mut result = Value { grid, ..value.clone() };
         result.schema.region = results;
         Ok(Some(result.with(&self.graph, operator)))

@@ -101,6 +101,7 @@ impl Lowering<'_> {
             }
         }
         self.graph.fit_grid(operator);
+        self.graph.align_grid(operator, &vec![1; to.schema.dims.len()], &to.schema.region);
         to.with(&self.graph, operator)
     }
 
