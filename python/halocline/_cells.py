@@ -3,8 +3,9 @@
 import io
 import os
 import threading
-from collections.abc import Sequence
-from contextlib import AbstractContextManager
+from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager, nullcontext
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
@@ -17,6 +18,10 @@ from .errors import Invalid
 _READERS: dict[int, AbstractContextManager[bool]] = {}
 #: The libraries whose arrays may be sliced by several threads at once.
 _THREAD_SAFE = ("numpy", "xarray", "zarr", "h5py", "pandas")
+#: Dask's schedulers that run tasks in this process.
+_HERE = (None, "threads", "threading", "sync", "synchronous", "single-threaded")
+
+Key = tuple[slice, ...]
 
 
 def stacked(values: Any) -> Any:
@@ -48,19 +53,63 @@ class Slicer:
             is_serial = scheduler in ("sync", "synchronous", "single-threaded", dask.get)
             self._is_safe &= not is_serial and dask.config.get("num_workers", None) != 1
         self._has_scheduler = bool(scheduler) and self._is_safe
+        self._runs_here = scheduler in _HERE
 
-    def __getitem__(self, key: tuple[slice, ...]) -> Any:
-        if self._is_safe:
-            return self._read(key)
-        with _READERS.setdefault(os.getpid(), threading.RLock()):
+    def __getitem__(self, key: Key) -> Any:
+        with self._turn():
             return self._read(key)
 
-    def _read(self, key: tuple[slice, ...]) -> Any:
+    def shares_work(self) -> bool:
+        """Whether Dask would repeat much of its work if each block were computed by itself."""
+        return self._is_dask and self._runs_here and _has_shared_tasks(_dask_array(self._cells))
+
+    def each_block(self, key: Key, take: Callable[[Key, Any], None]) -> None:
+        """Computes a box as one Dask graph, and hands over each block with its place in the box."""
+        scheduler = "threads" if self._is_safe else "synchronous"
+        with self._turn():
+            _dask_array(self._cells)[key].store(_Taker(take), lock=False, scheduler=scheduler)
+
+    def _turn(self) -> AbstractContextManager[object]:
+        return nullcontext() if self._is_safe else _READERS.setdefault(os.getpid(), threading.RLock())
+
+    def _read(self, key: Key) -> Any:
         cells = self._cells[key]
         if self._is_dask:
             # Dask would start a pool for each of our threads, and each of those hoards memory.
             cells = cells.compute(**{} if self._has_scheduler else {"scheduler": "synchronous"})
         return np.asanyarray(cells)
+
+
+@dataclass(eq=False)
+class _Taker:
+    """What Dask stores blocks in."""
+
+    take: Callable[[Key, Any], None]
+
+    def __setitem__(self, key: Key, block: Any) -> None:
+        self.take(key, np.asanyarray(block))
+
+    def __dask_tokenize__(self) -> int:
+        return id(self)
+
+
+def _dask_array(cells: Any) -> Any:
+    return getattr(cells, "data", cells)
+
+
+def _has_shared_tasks(array: Any) -> bool:
+    """Whether the first block has a third of its tasks in common with a neighbour, as after a rechunk."""
+    graph, first = array.__dask_graph__(), (0,) * array.ndim
+    if not hasattr(graph, "cull"):
+        return False
+
+    def tasks(block: tuple[int, ...]) -> set[object]:
+        # Other keys than tuples stand for whole files or arrays, which cost nothing to repeat.
+        return {key for key in graph.cull({(array.name, *block)}) if isinstance(key, tuple)}
+
+    own, axes = tasks(first), [axis for axis, count in enumerate(array.numblocks) if count > 1]
+    neighbours = ((*first[:axis], 1, *first[axis + 1 :]) for axis in axes)
+    return any(3 * len(own & tasks(block)) >= len(own) for block in neighbours)
 
 
 def _has_safe_graph(cells: Any) -> bool:

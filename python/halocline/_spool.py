@@ -2,6 +2,7 @@
 
 A source often has one map to a chunk, and parts are long in time, so each part needs a little of
 many chunks. Such a source is computed a band at a time into a temporary file, and cut up there.
+If its chunks rest on the same work, as after a rechunk, a band is one computation.
 """
 
 import bisect
@@ -22,6 +23,8 @@ T = TypeVar("T")
 Box = tuple[range, ...]
 #: Where chunks or parts start on each axis, and where the last ends.
 Edges = Sequence[Sequence[int]]
+#: Computes all of a box at once, and hands over its blocks from any thread.
+Sweep = Callable[[Box, Callable[[Box, NDArray[Any]], None]], None]
 
 #: A band is cut down to this where that costs little, and to the most whatever it costs.
 USUAL_BAND_BYTES = 1 << 30
@@ -54,23 +57,30 @@ def each_part(
     compute: Callable[[Box], NDArray[Any]],
     dtype: np.dtype[Any],
     send: Callable[[int, NDArray[Any]], T],
+    sweep: Sweep | None = None,
 ) -> list[T]:
     """Hands each part's number and cells to `send`, on a few threads. The parts form a grid."""
     axes = zip(*parts, strict=True)
     grid = [sorted({end for span in axis for end in (span.start, span.stop)}) for axis in axes]
     largest = max((math.prod(map(len, part)) for part in parts), default=1) * dtype.itemsize
     width = min(FLIGHT_BYTES // largest, PARALLEL_CALLS)
-    if not parts or chunks is None or math.prod(map(_repeats, grid, chunks)) <= 2:
+    sweep = sweep if len(parts) > 1 else None
+    if not parts or chunks is None or (not sweep and math.prod(map(_repeats, grid, chunks)) <= 2):
         return in_parallel(lambda n: send(n, compute(parts[n])), range(len(parts)), width)
     numbers = {part: number for number, part in enumerate(parts)}
 
     def spooled(band: Edges) -> list[tuple[int, T]]:
         with tempfile.TemporaryFile() as file:
-            spool, batches = _Spool(file, band, dtype), _batches(band, chunks, dtype.itemsize)
-            in_parallel(lambda box: spool.add(box, compute(box)), batches)
+            spool = _Spool(file, band, dtype)
+            if sweep:
+                sweep(tuple(range(edges[0], edges[-1]) for edges in band), spool.add)
+            else:
+                batches = _batches(band, chunks, dtype.itemsize)
+                in_parallel(lambda box: spool.add(box, compute(box)), batches)
             return spool.drain(lambda box, cells: (numbers[box], send(numbers[box], cells)), width)
 
-    results = dict(pair for band in _bands(grid, chunks, dtype.itemsize) for pair in spooled(band))
+    bands = _bands(grid, chunks, dtype.itemsize, MOST_BAND_BYTES if sweep else USUAL_BAND_BYTES)
+    results = dict(pair for band in bands for pair in spooled(band))
     return [results[number] for number in range(len(parts))]
 
 
@@ -83,7 +93,7 @@ def _repeats(parts: Sequence[int], chunks: Sequence[int]) -> float:
     return work / (parts[-1] - parts[0])
 
 
-def _bands(grid: Edges, chunks: Edges, size: int) -> Iterator[Edges]:
+def _bands(grid: Edges, chunks: Edges, size: int, usual: int) -> Iterator[Edges]:
     """Halves the grid of parts wherever that cuts through the fewest chunks."""
 
     def waste(axis: int) -> float:
@@ -93,12 +103,12 @@ def _bands(grid: Edges, chunks: Edges, size: int) -> Iterator[Edges]:
 
     total = size * math.prod(edges[-1] - edges[0] for edges in grid)
     axis = min((a for a, edges in enumerate(grid) if len(edges) > 2), key=waste, default=None)
-    if axis is None or total <= (USUAL_BAND_BYTES if waste(axis) < 1.1 else MOST_BAND_BYTES):
+    if axis is None or total <= (usual if waste(axis) < 1.1 else MOST_BAND_BYTES):
         yield grid
         return
     middle = len(grid[axis]) // 2
     for half in (grid[axis][: middle + 1], grid[axis][middle:]):
-        yield from _bands([*grid[:axis], half, *grid[axis + 1 :]], chunks, size)
+        yield from _bands([*grid[:axis], half, *grid[axis + 1 :]], chunks, size, usual)
 
 
 def _batches(band: Edges, chunks: Edges, size: int) -> list[Box]:

@@ -1,6 +1,6 @@
 """Sending an array part by part, so that only a few parts are in memory at once."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import TYPE_CHECKING, Any
@@ -8,10 +8,10 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 from numpy.typing import NDArray
 
-from ._cells import Slicer, stacked
+from ._cells import Key, Slicer, stacked
 from ._patience import briefly
 from ._session import Json, Session, request_id, route
-from ._spool import Box, chunk_edges, each_part
+from ._spool import Box, Sweep, chunk_edges, each_part
 from .errors import HaloclineError, Invalid
 
 if TYPE_CHECKING:
@@ -55,8 +55,23 @@ class Source:
 
     def read(self, box: Box) -> NDArray[Any]:
         """The cells of a box, as they are sent."""
+        return self._decoded(self._slicer[_key(box)], box)
+
+    def sweep(self) -> Sweep | None:
+        """The way to compute many blocks together, if that spares Dask much work."""
+
+        def each_block(band: Box, take: Callable[[Box, NDArray[Any]], None]) -> None:
+            def place(key: Key, block: Any) -> None:
+                box = tuple(span[part] for span, part in zip(band, key, strict=True))
+                take(box, self._decoded(block, box))
+
+            self._slicer.each_block(_key(band), place)
+
+        return each_block if self._slicer.shares_work() else None
+
+    def _decoded(self, given: Any, box: Box) -> NDArray[Any]:
         dtype = self.dtype
-        cells = _plain_cells(self._slicer[tuple(slice(a.start, a.stop) for a in box)], dtype)
+        cells = _plain_cells(given, dtype)
         if self.marks is None:
             return cells
         cells = self.marks.apply(cells, box)
@@ -78,6 +93,10 @@ class Source:
             except ValueError as cause:
                 raise Invalid(f"the values are not an array: {cause}") from None
         return cls(values, dims or [f"dim_{axis}" for axis in range(len(values.shape))])
+
+
+def _key(box: Box) -> Key:
+    return tuple(slice(span.start, span.stop) for span in box)
 
 
 def chunk_lengths(chunks: Chunks, dims: Sequence[str], shape: Sequence[int]) -> list[int] | None:
@@ -113,7 +132,7 @@ def upload(session: Session, name: str, source: Source) -> Json:
 
     try:
         boxes = [tuple(range(*axis) for axis in part["ranges"]) for part in parts]
-        hashes = each_part(boxes, chunk_edges(source.cells), source.read, dtype, send)
+        hashes = each_part(boxes, chunk_edges(source.cells), source.read, dtype, send, source.sweep())
         if source.marks:
             source.marks.announce()
     except BaseException:

@@ -139,6 +139,13 @@ def test_a_put_computes_each_dask_chunk_once_if_it_has_room(
     assert_same(array.read(), np.arange(150 * 7200.0).reshape(150, 60, 120))
 
 
+def test_a_put_computes_the_source_of_a_rechunked_array_once(client: halocline.Client) -> None:
+    computed: Counter[int] = Counter()
+    array = client.put(fresh(), maps(150, computed).chunk(time=-1, lat=6))
+    assert set(computed.values()) == {1}
+    assert_same(array.read(), np.arange(150 * 7200.0).reshape(150, 60, 120))
+
+
 def test_a_put_holds_little_of_a_lazy_array(
     client: halocline.Client, monkeypatch: pytest.MonkeyPatch
 ) -> None:
