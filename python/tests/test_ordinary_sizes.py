@@ -50,13 +50,19 @@ def by_day_and_hour(x: Any) -> Any:
     return x.assign_coords(key=key).groupby("key").mean()
 
 
+def hour_of_greatest(x: Any) -> Any:
+    """The cluster gives a time in its coordinate's units."""
+    found = x.idxmax("time")
+    return (found - x.time[0]) / np.timedelta64(1, "h") if isinstance(x, xr.DataArray) else found
+
+
 ALONG_HOURS: dict[str, Callable[[Any], Any]] = {
     "interpolate_na": lambda x: x.interpolate_na("time", max_gap="3h"),
     "any gap": lambda x: x.interpolate_na("time"),
     "differentiate": lambda x: x.differentiate("time", datetime_unit="h"),
     "cumulative_integrate": lambda x: x.fillna(0).cumulative_integrate("time", "h"),
     "detrend": detrended,
-    "idxmax": lambda x: x.idxmax("time"),
+    "idxmax": hour_of_greatest,
     "concat": joined,
     "day and hour": by_day_and_hour,
 }
@@ -125,5 +131,5 @@ def test_a_formula_of_1500_steps_is_one_stage(client: halocline.Client) -> None:
     plan = polynomial(*(client.put(fresh(), it) for it in local))
     np.testing.assert_array_equal(plan.compute(), polynomial(*local))
     assert len(plan.explain().stages) == 1
-    with pytest.raises(halocline.Invalid, match="does not fit int8"):
+    with pytest.raises(halocline.JobFailed, match="does not fit int8"):
         plan.astype("int8").compute()

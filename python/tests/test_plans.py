@@ -140,7 +140,7 @@ def repeated(plan: halocline.Plan, times: int) -> halocline.Plan:
         # Limits
         (lambda a: a.rolling(time=10**9).sum(), "16,?384"),
         (lambda a: a.stencil(np.ones((33, 33)), ["lat", "lon"]), "1,?024"),
-        (lambda a: repeated(a, 3000), "256"),
+        (lambda a: repeated(a, 5000), "4096"),
         (lambda a: a * xr.DataArray(np.broadcast_to(1.0, 10**12), dims="time"), "put"),
     ],
 )
