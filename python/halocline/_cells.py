@@ -70,7 +70,9 @@ class Slicer:
             _dask_array(self._cells)[key].store(_Taker(take), lock=False, scheduler=scheduler)
 
     def _turn(self) -> AbstractContextManager[object]:
-        return nullcontext() if self._is_safe else _READERS.setdefault(os.getpid(), threading.RLock())
+        return (
+            nullcontext() if self._is_safe else _READERS.setdefault(os.getpid(), threading.RLock())
+        )
 
     def _read(self, key: Key) -> Any:
         cells = self._cells[key]

@@ -132,7 +132,9 @@ def upload(session: Session, name: str, source: Source) -> Json:
 
     try:
         boxes = [tuple(range(*axis) for axis in part["ranges"]) for part in parts]
-        hashes = each_part(boxes, chunk_edges(source.cells), source.read, dtype, send, source.sweep())
+        hashes = each_part(
+            boxes, chunk_edges(source.cells), source.read, dtype, send, source.sweep()
+        )
         if source.marks:
             source.marks.announce()
     except BaseException:

@@ -112,7 +112,9 @@ def test_a_mean_of_30_arrays(client: halocline.Client) -> None:
     local = [xr.DataArray(noise(20, 30, seed=seed), dims=["time", "x"]) for seed in range(30)]
     stored = [client.put(fresh(), it) for it in local]
     total = functools.reduce(operator.add, stored)
-    np.testing.assert_array_equal((total / 30).compute(), functools.reduce(operator.add, local) / 30)
+    np.testing.assert_array_equal(
+        (total / 30).compute(), functools.reduce(operator.add, local) / 30
+    )
     mean = halocline.concat(stored, "model").mean("model")
     np.testing.assert_allclose(mean.compute(), xr.concat(local, "model").mean("model"))
 
