@@ -118,7 +118,7 @@ EVERYDAY_JOBS: dict[str, Job] = {
     "monthly": Analysis([{"op": "mean", "by": "time.MS"}], _monthly),
     "climatology": Analysis([{"op": "mean", **BY_DAY}], _climatology),
     "anomaly": Analysis(ANOMALY, lambda cells: cells - _climatology(cells)[_days(cells)]),
-    "quantile": Analysis([QUANTILE | {"dims": COLUMNS}], lambda it: np.nanquantile(it, 0.9)),
+    "quantile": Analysis([QUANTILE | {"dims": COLUMNS}], lambda it: np.nanquantile(it, [0.9])),
     "threshold": Analysis([QUANTILE | BY_DAY | {"window": 11, "center": True}], _threshold),
     "to-series": Analysis(
         [{"op": "chunk", "chunks": {"time": -1, "lat": 8, "lon": 8}}], lambda cells: cells

@@ -100,7 +100,7 @@ def _dask_array(cells: Any) -> Any:
 
 
 def _has_shared_tasks(array: Any) -> bool:
-    """Whether the first block has a third of its tasks in common with a neighbour, as after a rechunk."""
+    """Whether the first block shares a third of its tasks with a neighbour, as after a rechunk."""
     graph, first = array.__dask_graph__(), (0,) * array.ndim
     if not hasattr(graph, "cull"):
         return False

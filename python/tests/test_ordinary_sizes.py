@@ -1,4 +1,4 @@
-"""Long axes, many points, many groups, many arrays and many steps, at the sizes that analysts have."""
+"""Long axes, and many points, groups, arrays and steps, at the sizes that analysts have."""
 
 import functools
 import operator
