@@ -105,7 +105,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Late votes](late-votes.md) | Two ways to move them one at a time, of which neither is in use |
 | [The walls before 788 TB](walls.md) | Bricks, shards, reports and finished stages |
 | [Sick machines](slow-nodes.md) | A node's disk and cores are compared with its peers' |
-| [One scheduler](scheduler.md) | Built, and taken out until it passes two tests: work goes to the node that would finish it soonest |
+| [One scheduler](scheduler.md) | Work goes to the node that would finish it soonest, and the late node does it last |
 | [Sick machines beside stripes](sick-stripes.md) | Losers are stopped, slow nodes get trials, and links are judged |
 | [Queues on the links](link-queues.md) | Receivers narrow their windows while small jobs are about |
 | [The queue](queue.md), [relative priority](relative-priority.md) | Jobs wait for room, and go ahead of far larger ones |

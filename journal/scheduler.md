@@ -1,11 +1,5 @@
 # One scheduler
 
-**This is built, and is not in the product.** It is 40d99a6d, which 6257c828 takes out again. [On 300 machines](where-the-time-goes.md#with-the-supply-the-kernels-and-the-first-scheduler) it took a cumsum to 12.8 s, where 0.5.0 took 22.9. Merged with the one supply, it fails two of the simulator's 297 scripts,
-which it had passed before: `a_small_job_goes_round_a_stalled_disk_or_a_paused_node_at_once` (0.603 s, against a limit of 0.562) and `two_deaths_in_mid_job_cost_little...` (15.2 s, against 11.9).
-In the first, relief starts only at 500 ms. The second fails when the coordinator is killed: its successor names 40 substitutes within 104 ms, before it knows any rate.
-Both ran while [simulated callers held their senders' memory](bugs/simulated-callers-held-their-senders-memory.md), which may have added to them.
-To go on, revert the commit that took it out, and run those two with `SIM_LOG=halocline_engine=debug`. With the supply, single runs on the rig below took 24 s on equal nodes with no substitute, 38 s on unlike ones, and 45 s with two killed.
-
 **Problem.** On 300 machines, half had finished a cumsum after 7.3 s, and the job took 23 to 36 s. Every replica had to finish its share unless it crossed a threshold for a slow disk, slow cores or a slow link,
 and a node at half speed crossed none. A dead node's shards [waited for the job's end](bugs/140-dead-nodes-shards-waited.md). Where links are a tenth of the disks, borrowing one shard takes half a job, so a move that starts late is useless.
 
@@ -83,12 +77,6 @@ Why borrowing was so slow is not known. In these builds a borrower took all of a
 The thresholds for disks and cores became one speed, which now decides only whom workers ask first. **The verdict on links is still there,** for the same purpose: a slow sender makes other nodes late, and nothing else names it.
 
 ## What to do next
-
-A reader who did not write it found these, which must be mended before it returns:
-
-- Nothing keeps a substitute behind the replica that it follows (`containment.rs`), so a deadly brick could kill five nodes and not three.
-- Two tests became looser. That of a short stall allows 11 substitutes where it allowed none, and has a warm-up job. That of erratic disks lost its bound of 20 substitutes, and sums two seeds' times.
-- Half of the seeds and all of `scheduling.rs` run with the whole rule on, although it is off by default.
 
 1. **Run the rig on a quiet machine,** with and without `--relieve-all`, and with `HALOCLINE_LOG=halocline_engine::coordinator=debug`, which logs each move and its forecast. Time one borrowed shard first. Remove the flag if equal nodes move under 1%.
 2. **Late deaths and restarts.** A restarted node begins again, and a substitute starts from the first brick. Votes by segment would mend both. Cheaper for restarts: let a run take up the bricks that its own folder holds.

@@ -54,6 +54,7 @@ class Options:
     day_flags: list[str]
     trace: bool
     save: Path | None
+    logs: Path | None
 
     @property
     def disk_rate(self) -> int:
@@ -106,6 +107,7 @@ def parse() -> Options:
     add("--day-flags", type=shlex.split, default="--rate 5 --jobs 300", help="for `bench day`")
     add("--trace", action="store_true", help="print each disk's and link's rates twice a second")
     add("--save", type=Path, help="a file to which each run is added, as a line of JSON")
+    add("--logs", type=Path, help="a file to which all the nodes' logs are added after each run")
     options = Options(**vars(parser.parse_args()))
     for build in options.builds:
         if not build.is_file():

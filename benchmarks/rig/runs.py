@@ -44,6 +44,9 @@ def measure(build: Path, job: str, seed: int, links: list[Link], options: Option
                 figures, details = time_upkeep(cluster, source, seed), source
         else:
             figures, details = _time_job(cluster, source, (JOBS | EVERYDAY_JOBS)[job], options)
+        if options.logs:
+            with options.logs.open("a") as logs:
+                logs.writelines(log.read_text() for log in sorted(cluster.folder.glob("*/log")))
     return Run(job, str(build), seed, figures, details)
 
 

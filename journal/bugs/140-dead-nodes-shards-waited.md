@@ -1,7 +1,5 @@
 # A dead node's shards waited for the job's end
 
-**Still open.** The fix and its tests are part of [the scheduler](../scheduler.md), which was taken out again.
-
 **Found.** By reading the code. The manual said that a substitute comes after about a second.
 
 **Cause.** To contain a shard that kills its nodes, none went to a node without its source until it had a vote. A node advances all its shards together, so the first vote came at the job's end.

@@ -61,6 +61,7 @@ impl Engine {
             Message::Watch(call) => reply(call, |call| self.coordinator.watch_here(call)).await,
             Message::Inspect(call) => reply(call, |call| self.coordinator.inspect_here(call)).await,
             Message::GetPartial(call) => reply(call, |call| self.worker.serve_partial(call)).await,
+            Message::HasMade(call) => reply(call, |call| self.worker.has_made(call)).await,
             Message::HasTotal(call) => reply(call, |call| self.worker.has_total(call)).await,
             Message::GetFinishedStages(call) => {
                 reply(call, |call| self.worker.finished_stages(call)).await

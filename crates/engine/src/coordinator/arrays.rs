@@ -12,6 +12,9 @@ use crate::{
     wire::{Base, Kept, Loan, Policy, SourceShard, Spec},
 };
 
+/// The shards of an array with more bricks have about the same cells.
+const MOST_BRICKS_WEIGHED: u64 = 1 << 16;
+
 /// What one node is to read, by array and shard.
 pub type Manifests = BTreeMap<(Stored, u32), SourceShard>;
 
@@ -174,6 +177,26 @@ impl Arrays {
     /// The size of all that one shard of a stage reads on its own grid.
     pub fn bytes_read(&self, spec: &Spec, shard: u32) -> u64 {
         spec.reads.keys().filter_map(|array| self.0[array].located.sizes.get(&shard)).sum()
+    }
+
+    /// See [`ShardPlan::density`](super::shards::ShardPlan::density).
+    pub fn densities(&self, spec: &Spec) -> BTreeMap<u32, f64> {
+        let mut densities = BTreeMap::<u32, f64>::new();
+        for Kept { layout, region, located, .. } in spec.reads.keys().map(|array| &self.0[array]) {
+            let is_few = layout.positions(region).cells() <= MOST_BRICKS_WEIGHED;
+            let cells = if is_few { layout.cells_by_shard(region) } else { BTreeMap::new() };
+            let usual = region.cells() / u64::from(layout.shard_count());
+            for (shard, &bytes) in located.sizes.iter().filter(|it| !Stripe::is_parity(*it.0)) {
+                let cells = cells.get(shard).copied().unwrap_or(usual).max(1);
+                *densities.entry(*shard).or_default() += bytes as f64 / cells as f64;
+            }
+        }
+        let mean = densities.values().sum::<f64>() / densities.len() as f64;
+        densities.retain(|_, density| {
+            *density /= mean;
+            density.is_finite()
+        });
+        densities
     }
 
     /// How much of that is on a node's own disk.

@@ -20,6 +20,8 @@ pub struct ShardPlan {
     pub task: ShardTask,
     /// Where any node that is asked for a vote later finds the source.
     pub loan: Loan,
+    /// The room that a cell of its source takes on disk, as a multiple of that in the average shard.
+    pub density: f64,
     /// The nodes that its source is moving to, if it is. If a shard always stayed where it was
     /// computed, no move would catch up with a client that writes each version on the last.
     pub heirs: Vec<Peer>,
@@ -47,6 +49,7 @@ pub fn plan(
         let places = plan.holders().iter().map(|&holder| (plan.clone(), holder));
         stripes.extend(plan.stripe.members.iter().copied().zip(places));
     }
+    let densities = arrays.densities(spec);
     let plan = |index: u32| {
         let (stripe, holder) = stripes.get(&index).cloned().unzip();
         let is_voter = |node: &&Peer| holder.is_none_or(|holder| node.id == holder);
@@ -63,6 +66,7 @@ pub fn plan(
             voters: replicas.members().iter().filter(is_voter).cloned().collect(),
             task,
             loan: arrays.loan(spec, index),
+            density: densities.get(&index).copied().unwrap_or(1.0),
             // An inherited stripe stays on its nodes, wherever its source is going.
             heirs: if stripe.is_some() { Vec::new() } else { heirs.replicas(index) },
             stripe,

@@ -154,7 +154,7 @@ impl<'a> StageDriver<'a> {
         let result = polling.until_finished(&nodes, &inputs, losses).await;
         let Polling { driver, tally, .. } = polling;
         driver.budget.note_progress(run, tally.headway());
-        driver.costs.account.add(Counter::Substitutes, tally.substitutes());
+        driver.costs.account.add(Counter::Substitutes, tally.substitutes);
         tally.late_nodes().for_each(|peer| driver.costs.times.hear(peer, true));
         let (mut outvoted, mut has_dissent_over_totals) =
             (tally.outvoted(), tally.has_dissent_over_totals());
@@ -198,6 +198,9 @@ impl Polling<'_> {
                 biased;
                 _ = ticks.tick() => {
                     self.publish_progress();
+                    if !self.slow.is_empty() && self.started.elapsed() < timeouts::QUICK_STAGES {
+                        ticks.reset_after(timeouts::STAFFING_PERIOD / 4);
+                    }
                     self.tally.tick(local.catalog.members(), Instant::now())?
                 }
                 Some(answers) = self.in_flight.next() => self.hear_group(answers)?,
@@ -214,7 +217,9 @@ impl Polling<'_> {
             if let Some(shards) = self.finished(nodes)? {
                 return Ok(shards);
             }
-            self.announce_slow_nodes(nodes);
+            if self.announce_slow_nodes(nodes) {
+                ticks.reset_immediately();
+            }
             for peer in with_new_tasks {
                 let poll = self.polls.entry(peer.id).or_default();
                 poll.is_done = false;
@@ -264,10 +269,11 @@ impl Polling<'_> {
     }
 
     /// Tells the workers at once if another node has become slow, since they may be waiting for it.
-    fn announce_slow_nodes(&mut self, nodes: &[Peer]) {
+    /// Says whether one has.
+    fn announce_slow_nodes(&mut self, nodes: &[Peer]) -> bool {
         let known = std::mem::replace(&mut self.slow, self.tally.outlook().slow);
         if self.slow.is_subset(&known) {
-            return;
+            return false;
         }
         let is_listening = |peer: &&Peer| {
             let is_set_up = self.polls.get(&peer.id).is_some_and(|poll| poll.seen.is_some());
@@ -277,6 +283,7 @@ impl Polling<'_> {
         for group in FanOut::new(self.driver.local.clone()).groups(&listeners, self.max_silence) {
             self.assign(group, Duration::ZERO);
         }
+        true
     }
 
     fn publish_progress(&mut self) {
@@ -376,6 +383,7 @@ impl Polling<'_> {
         let (now, outlook) = (Instant::now(), self.tally.outlook());
         let hold =
             ((now - self.started) / 3).clamp(timeouts::STAFFING_PERIOD, timeouts::REPORT_HOLD);
+        let is_alone = group.len() == 1;
         let mut assignments = Vec::new();
         let mut pending = Vec::new();
         for peer in group {
@@ -392,12 +400,13 @@ impl Polling<'_> {
                 run: self.run,
                 setup: poll.seen.is_none().then(setup),
                 tasks: self.tally.tasks(peer.id),
+                standings: self.tally.standings(peer.id),
                 seen: poll.seen,
                 hold: if must_answer_at_once { Duration::ZERO } else { hold },
                 is_watched: self.driver.observers.is_watched(),
                 outlook: outlook.clone(),
             };
-            self.tally.speeds.expect_report(peer.id, now + pause + hold);
+            self.tally.speeds.expect_report(peer.id, now + pause + hold, is_alone);
             poll.awaits_setup = setup_bytes(&assignment, &self.spec) > LONG_SETUP_BYTES;
             pending.push(Answer { peer: peer.clone(), serial: poll.serial, heard: Heard::Nothing });
             assignments.push((peer, assignment));

@@ -152,6 +152,17 @@ impl ShardTask {
     }
 }
 
+/// What a task is to wait for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Standing {
+    /// Nothing.
+    Plain,
+    /// The end of the node's other tasks, since another node is making its shard too.
+    Aside,
+    /// Before each brick, one of these nodes to have made it.
+    Follows(Vec<Peer>),
+}
+
 /// All that a shard's voters must agree on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outline {
@@ -203,6 +214,7 @@ pub struct Report {
     pub headway: u64,
     /// The same by shard.
     pub shard_headway: BTreeMap<u32, u64>,
+    pub progress: BTreeMap<u32, ShardProgress>,
     /// What it has made of each shard that it has begun.
     pub written: BTreeMap<u32, Written>,
     /// For each shard that it has finished since the report that was last seen, if it reused any of it.
@@ -262,32 +274,31 @@ pub struct Written {
     pub linked: u64,
 }
 
+/// How far one node has come with a shard, in any way that it was asked to come by it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ShardProgress {
+    /// It is 0 until the node has listed the bricks.
+    pub cells: u64,
+    /// Bricks that are under way count in part.
+    pub cells_done: u64,
+    pub bricks_done: u64,
+    /// Those of them that took a pass over their source.
+    pub bricks_computed: u64,
+}
+
 /// How hard a node has worked since a run began there.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Load {
-    /// The output's bricks that it has been given to make.
-    pub bricks: u64,
-    /// Its bytes and busy time are those of all jobs, so that none makes the disk seem slow to another.
-    pub disk: Usage,
-    pub cores: Usage,
+    /// The time for which it has had any task whose source is its own.
+    pub making_time: Duration,
+    /// The same for the tasks whose bytes cross its link.
+    pub borrowing_time: Duration,
+    /// The bytes that the run has read, fetched or written, for its tasks or for other nodes.
+    pub bytes: u64,
+    /// The run's time on this node, apart from waiting for others.
+    pub own_time: Duration,
     /// The age of the oldest open call to its disk.
     pub longest_disk_call: Duration,
-}
-
-impl Load {
-    /// The run's time on this node, apart from waiting for others.
-    pub fn own_time(&self) -> Duration {
-        self.disk.held_up + self.cores.held_up
-    }
-}
-
-/// What a node's disk or cores have done.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Usage {
-    pub bytes: u64,
-    pub busy: Duration,
-    /// Their part of [`Report::spent`].
-    pub held_up: Duration,
 }
 
 /// An [`Inflow`](halocline_platform::Inflow), and its sender.

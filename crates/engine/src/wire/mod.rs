@@ -98,6 +98,7 @@ calls! {
         run: RunId,
         setup: Option<Setup>,
         tasks: BTreeMap<u32, (TaskNumber, ShardTask)>,
+        standings: BTreeMap<u32, Standing>,
         /// The last [`Report::revision`] heard.
         seen: Option<u64>,
         hold: Duration,
@@ -226,6 +227,9 @@ calls! {
 
     /// Asks whether a node has a brick's total in its memory, or is making it.
     Control HasTotal { run: RunId, tree: Tree, brick: BrickId } -> bool;
+
+    /// Asks a node to hurry with a brick's shard, and waits a moment for it to have made that brick.
+    Control HasMade { run: RunId, brick: BrickId } -> bool;
 
     /// Asks for the [`Spec::finished`] of the latest stage of a run's job that a worker knows of.
     Control GetFinishedStages { first: RunId } -> Vec<Located>;

@@ -168,6 +168,7 @@ impl Keeper<'_> {
             let linked = Made::new(member.entry(), Size::linked(0), Origin::Linked);
             made.push((place, Made { balance, imprint, ..linked }));
             progress.note_finished(plan.layout().shard_of(key.brick), key.brick, Phase::Done);
+            self.context.work.finish(key.brick);
             progress.note_folded();
         }
         Ok(Some((row, made)))
@@ -182,6 +183,7 @@ impl Keeper<'_> {
             let _lane = self.lanes[place].acquire().await;
             let made = self.maker.fold(brick, &row, place).await?;
             progress.note_finished(plan.layout().shard_of(brick), brick, Phase::Done);
+            self.context.work.finish(brick);
             progress.note_folded();
             Result::<_>::Ok((place, made))
         };

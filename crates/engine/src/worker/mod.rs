@@ -52,7 +52,7 @@ use crate::{
     replicator::Replicator,
     wire::{
         Assignment, EncodedCells, GetContents, GetFinishedStages, GetHalo, GetImported,
-        GetManifest, GetOpinion, GetPartial, GetStretch, HaloReply, HasTotal, Opinion,
+        GetManifest, GetOpinion, GetPartial, GetStretch, HaloReply, HasMade, HasTotal, Opinion,
         PackedPartial, Presence, Release, Report, Vote,
     },
 };
@@ -93,14 +93,15 @@ impl Worker {
     pub(crate) async fn take_assignment(&self, assignment: Assignment) -> Result<Option<Report>> {
         self.local.incarnation()?;
         self.local.catalog.ensure_not_stalled()?;
-        let Assignment { run: id, setup, tasks, seen, hold, is_watched, outlook } = assignment;
+        let Assignment { run: id, setup, tasks, standings, seen, hold, is_watched, outlook } =
+            assignment;
         let run = match (self.runs.get(id).filter(|run| run.is_set_up()), setup) {
             (Some(run), None) => run,
             (_, Some(setup)) => self.runs.start(id, setup)?,
             (None, None) => return Ok(None),
         };
         run.take_outlook(&outlook);
-        run.assign(tasks);
+        run.assign(tasks, standings);
         let mut report = run.report(seen, hold).await;
         if is_watched {
             report.phases = run.phases(&report);
@@ -133,6 +134,10 @@ impl Worker {
     pub(crate) async fn has_total(&self, call: HasTotal) -> Result<bool> {
         let run = self.runs.wait_for(call.run).await?;
         Ok(run.maker().exchange()?.has_total(call.tree, call.brick))
+    }
+
+    pub(crate) async fn has_made(&self, call: HasMade) -> Result<bool> {
+        Ok(self.runs.wait_for(call.run).await?.has_made(call.brick).await)
     }
 
     pub(crate) async fn serve_halo(&self, call: GetHalo) -> Result<(HaloReply, Counters)> {

@@ -18,12 +18,13 @@ use halocline_store::Manifest;
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, OnceCell},
+    task::unconstrained,
     time::timeout,
 };
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    context::Context,
+    context::{Context, Made},
     keep::keep,
     makers::{Maker, Services, collect_upload, copy_shard},
     receipts::Receipts,
@@ -34,8 +35,8 @@ use crate::{
     source::{Lockstep, Supply},
     timeouts,
     wire::{
-        Folded, GetStretch, Loan, Need, Outline, Outlook, Report, RunId, Sealed, Setup, ShardTask,
-        Spec, StripePlan, TaskNumber, TaskState,
+        Folded, GetStretch, Load, Loan, Need, Outline, Outlook, Report, RunId, Sealed, Setup,
+        ShardTask, Spec, Standing, StripePlan, TaskNumber, TaskState,
     },
 };
 
@@ -130,8 +131,13 @@ impl Run {
     }
 
     /// Starts each task that is new, or must be done again, and stops those that have lost.
-    pub fn assign(self: &Arc<Self>, tasks: BTreeMap<u32, (TaskNumber, ShardTask)>) {
+    pub fn assign(
+        self: &Arc<Self>,
+        tasks: BTreeMap<u32, (TaskNumber, ShardTask)>,
+        standings: BTreeMap<u32, Standing>,
+    ) {
         self.assigned.notify_one();
+        self.context.standings.update(standings);
         // The lock keeps a stop from overtaking the task that it is meant for.
         let (mut brakes, mut stripes) = (self.brakes.lock(), BTreeMap::<_, Vec<_>>::new());
         for (shard, task) in self.context.progress.accept(tasks) {
@@ -192,11 +198,12 @@ impl Run {
     async fn keep_stripe(&self, members: &[u32]) -> Result<Vec<(Outline, Folded)>> {
         let plan = self.context.stripes.of(members[0]).filter(|it| it.stripe.members == members);
         let plan = plan.ok_or_else(|| error!(Unavailable, "a stripe has given way to copies"))?;
+        let _tries = Vec::from_iter(members.iter().map(|&it| self.context.work.begin(it, false)));
         let wanted = members.to_vec();
         let mut bricks = self.list_bricks(move |_, index| wanted.contains(&index)).await;
         for (&index, bricks) in &mut bricks {
             self.maker.order(bricks, plan.lanes);
-            self.context.progress.note_bricks(index, bricks.len());
+            self.context.work.note_bricks(index, bricks);
         }
         keep(&self.context, &self.maker, plan, bricks.into_values().collect()).await
     }
@@ -230,12 +237,15 @@ impl Run {
     async fn perform(self: Arc<Self>, shard: ShardId, task: ShardTask, brake: CancellationToken) {
         let Context { local, resources, progress, .. } = &*self.context;
         let _window = local.workers().window_for(resources.output_account().priority());
+        let is_borrowed = self.context.borrows(shard.index);
+        let make =
+            || self.context.standings.in_turn(shard.index, is_borrowed, || self.make_shard(shard));
         let sealing = async {
             let sealed = match task {
-                ShardTask::Compute | ShardTask::Generate => self.make_shard(shard).await,
+                ShardTask::Compute | ShardTask::Generate => make().await,
                 ShardTask::Borrow(loan) => {
                     self.maker.take_loan(shard.index, loan);
-                    self.make_shard(shard).await
+                    make().await
                 }
                 ShardTask::Fold(_) | ShardTask::Stop => unreachable!("it makes no shard"),
                 ShardTask::Gather(manifest) => {
@@ -258,6 +268,7 @@ impl Run {
     }
 
     async fn make_shard(&self, shard: ShardId) -> Result<Sealed, Shortfall> {
+        let _trying = self.context.work.begin(shard.index, self.context.borrows(shard.index));
         let is_own = |context: &Context, index| context.routes.is_stored_here(index);
         let own = self.own_bricks.get_or_init(|| self.list_bricks(is_own)).await;
         let mut bricks = match own.get(&shard.index) {
@@ -268,7 +279,7 @@ impl Run {
                 listed.into_values().flatten().collect()
             }
         };
-        self.context.progress.note_bricks(shard.index, bricks.len());
+        self.context.work.note_bricks(shard.index, &bricks);
         self.maker.choose_disk(shard, &bricks);
         let held = self.context.stripes.held(shard.index).and(self.context.stripes.of(shard.index));
         let lanes = held.map_or(self.context.local.workers().cores() + 3, |plan| plan.lanes);
@@ -276,10 +287,32 @@ impl Run {
         self.maker.order(&mut bricks, lanes);
         self.context.resources.line_up(shard.index, &bricks);
         self.maker.take_up(shard, &bricks).await;
-        let make = |brick| self.maker.make(shard, brick).boxed();
+        let starts = &tokio::sync::Mutex::new(());
+        let make = |brick| self.make_brick(shard, brick, starts).boxed();
         let sealed = seal(&self.context, shard, bricks, at_once, make).await?;
         self.context.progress.note_vote(shard.index, sealed.outline());
         Ok(sealed)
+    }
+
+    /// A shard's bricks take turns at `starts`, since each may hand its totals to the next.
+    async fn make_brick(
+        &self,
+        shard: ShardId,
+        brick: BrickId,
+        starts: &tokio::sync::Mutex<()>,
+    ) -> Result<Made> {
+        let Context { local, id, standings, .. } = &*self.context;
+        let start = unconstrained(starts.lock()).await;
+        standings.follow(&local.peers, *id, shard.index, brick).await;
+        drop(start);
+        self.maker.make(shard, brick).await.inspect(|_| standings.note_made())
+    }
+
+    /// Answers [`HasMade`](crate::wire::HasMade).
+    pub async fn has_made(&self, brick: BrickId) -> bool {
+        let Context { plan, progress, standings, .. } = &*self.context;
+        let is_made = || progress.made(brick, |_| true).is_some();
+        standings.lead(plan.layout().shard_of(brick), is_made).await
     }
 
     async fn list_bricks(
@@ -300,7 +333,9 @@ impl Run {
         let flows = if is_long { local.peers.flows() } else { Vec::new() };
         // Taken after the revision that it will be seen under, so that none is missed.
         let (report, reuses) = (progress.report(), progress.reuses_since(seen));
-        Report { counts: resources.counts(), flows, reuses, ..report }
+        let (shards, making_time, borrowing_time) = self.context.work.read();
+        let load = Load { making_time, borrowing_time, ..report.load };
+        Report { counts: resources.counts(), flows, reuses, progress: shards, load, ..report }
     }
 
     /// See [`Report::phases`].

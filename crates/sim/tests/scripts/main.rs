@@ -25,6 +25,7 @@ mod restarts;
 mod retries;
 mod rims;
 mod rot;
+mod scheduling;
 mod seals;
 mod several_disks;
 mod sharing;
@@ -43,6 +44,7 @@ use halocline_platform::sim::Machine;
 use halocline_reference::Array;
 use halocline_sim::{Client, Cluster, audit, repaired};
 use serde_json::{Value, json};
+use tracing_subscriber::EnvFilter;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -73,8 +75,13 @@ async fn derive(client: &Client<'_>, source: &Version, steps: &Value) -> (Versio
 }
 
 /// Runs a script on a healthy cluster that holds one array, and then audits the cluster.
+/// `SIM_LOG=halocline_engine=debug` shows what the nodes log.
 fn play(cluster: &Cluster, script: impl AsyncFnOnce(&Client, Version)) {
     let client = Client::new(cluster, Rng::with_seed(1));
+    if let Ok(filter) = EnvFilter::try_from_env("SIM_LOG") {
+        let logger = tracing_subscriber::fmt().without_time().with_ansi(false).with_target(false);
+        drop(logger.with_env_filter(filter).try_init());
+    }
     cluster.run(async {
         repaired(&client).await;
         let (source, _) = committed(&client, client.upload("a", noise(2)).await).await;

@@ -117,7 +117,7 @@ impl Headway {
         effort.bricks_done = report.bricks_done;
         let moved = [Counter::BytesRead, Counter::BytesDecoded, Counter::BytesWritten];
         let bytes = moved.iter().map(|&it| report.counts.get(it)).sum::<u64>();
-        let bytes = bytes + report.load.cores.bytes;
+        let bytes = bytes + report.load.bytes;
         effort.has_failed |=
             report.tasks.values().any(|it| matches!(it.1, TaskState::Failed { .. }));
         if std::mem::replace(&mut effort.bytes, bytes) != bytes && !effort.has_failed {

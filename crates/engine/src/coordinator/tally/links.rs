@@ -14,7 +14,7 @@ use std::{
 use halocline_core::NodeId;
 use tokio::time::Instant;
 
-use super::speeds::{median, most_sick};
+use super::{rates::median, speeds::most_sick};
 use crate::wire::Flow;
 
 /// The part of the usual rate below which an end is choked. Nodes that are short of cores often fall

@@ -19,6 +19,9 @@ impl Tally<'_> {
             let beaten = shard.tasks.iter().filter(|it| self.is_beaten(shard, *it.0, it.1));
             losers.extend(beaten.map(|(&node, _)| (index, node)));
         }
+        for index in &self.open {
+            losers.extend(self.leaderless(&self.shards[index]).map(|node| (*index, node)));
+        }
         for plan in &self.dissolved {
             for &keeper in plan.keepers() {
                 if self.can_spare_keeper(plan, keeper) {

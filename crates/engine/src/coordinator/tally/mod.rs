@@ -7,17 +7,22 @@
 //! |---|---|
 //! | [`votes`] | What each shard is |
 //! | [`receipts`] | Which nodes hold it, and whether it is finished |
-//! | [`speeds`], [`gauge`], [`links`] | Which nodes are slow, and whether to replace them |
+//! | [`speeds`], [`rates`], [`links`] | How fast each node is, and whom workers should not wait for |
+//! | [`forecast`], [`relief`] | When each node will finish, and which of its tasks should move |
 //! | [`staffing`] | Whom to ask when it is short of votes or holders |
+//! | [`containment`] | Whether it may go to a node that lacks its source |
 //! | [`losers`] | Whom to stop once others have done the work |
 //! | [`stripes`] | Whether it has parity in place of further holders |
 //! | [`headway`] | Whether the stage is getting anywhere, and when the attempt ends |
 
-mod gauge;
+mod containment;
+mod forecast;
 mod headway;
 mod links;
 mod losers;
+mod rates;
 mod receipts;
+mod relief;
 mod speeds;
 mod staffing;
 mod stripes;
@@ -35,7 +40,7 @@ use halocline_catalog::{Custody, Member};
 use halocline_core::{BrickId, Error, ErrorKind, NodeId, Peer, error};
 use tokio::time::Instant;
 
-use self::{headway::Headway, speeds::Speeds};
+use self::{forecast::Forecast, headway::Headway, speeds::Speeds};
 pub use self::{
     headway::{Patience, Prospect, Stuck},
     receipts::Finished,
@@ -46,7 +51,8 @@ use crate::{
     local::Memory,
     timeouts,
     wire::{
-        Descent, Outline, Outlook, Report, ShardTask, StripePlan, Suspects, TaskNumber, TaskState,
+        Descent, Outline, Outlook, Report, ShardProgress, ShardTask, Standing, StripePlan,
+        Suspects, TaskNumber, TaskState,
     },
 };
 
@@ -66,6 +72,9 @@ struct Task {
     since: Instant,
     /// How the node last failed at the shard, and with which bricks.
     failure: Option<(Error, Vec<BrickId>)>,
+    progress: ShardProgress,
+    /// Whether another node has been given its work, since that would finish sooner.
+    is_aside: bool,
 }
 
 impl Task {
@@ -93,8 +102,12 @@ struct Shard {
     quickest: Option<Duration>,
     /// Whether its keepers may vote from an earlier job's rows or copies.
     keepers_may_reuse: bool,
-    /// The size of its source, if it was to be in a stripe.
-    striped_bytes: Option<u64>,
+    /// Whether it was to be in a stripe.
+    was_striped: bool,
+    /// Its cells, once a node has counted them.
+    cells: Option<u64>,
+    /// How many of its tasks have been set aside.
+    handovers: u32,
 }
 
 pub struct Tally<'a> {
@@ -118,12 +131,16 @@ pub struct Tally<'a> {
     unkept: BTreeSet<u32>,
     /// The shards at which each node has a task, or has been stopped.
     shards_of: BTreeMap<NodeId, BTreeSet<u32>>,
-    /// How many tasks each node has been given since the start.
-    further_tasks: BTreeMap<NodeId, u64>,
-    /// The bytes that those at striped shards add to each node's disk.
-    burdens: BTreeMap<NodeId, u64>,
-    /// How many of those tasks ask each node first for their source.
-    loans: BTreeMap<NodeId, u64>,
+    /// How many tasks have been given since the start.
+    pub substitutes: u64,
+    /// The nodes that have had a task set aside.
+    relieved: BTreeSet<NodeId>,
+    /// It is made afresh at each tick, and follows the tasks that are given between ticks.
+    forecast: Forecast,
+    /// When the forecast was last logged.
+    logged: Instant,
+    /// The cells of the average shard.
+    usual_cells: f64,
     /// The nodes that have found the job's cells to be invalid. That is a result like any other.
     refusers: Ballot<()>,
     /// Those of them that had that from no other node, and not for want of memory.
@@ -161,14 +178,16 @@ impl<'a> Tally<'a> {
             dissolved: Vec::new(),
             unkept: BTreeSet::new(),
             shards_of: BTreeMap::new(),
-            further_tasks: BTreeMap::new(),
-            burdens: BTreeMap::new(),
-            loans: BTreeMap::new(),
+            substitutes: 0,
+            relieved: BTreeSet::new(),
+            forecast: Forecast::default(),
+            logged: now,
+            usual_cells: 1.0,
             refusers: Ballot::new(copies.min(QUORUM)),
             own_refusers: BTreeSet::new(),
             losses: None,
             headway: Headway::new(patience, now),
-            speeds: Speeds::new(plans.values().any(|plan| plan.stripe.is_some()), now),
+            speeds: Speeds::new(now),
             started: now,
             now,
         };
@@ -181,10 +200,7 @@ impl<'a> Tally<'a> {
             let keepers_may_reuse = plan.stripe.iter().any(|it| it.descent != Descent::New)
                 || keepers.iter().any(|keeper| plan.kept_on.contains(keeper));
             plan.stripe.take_if(|it| it.descent == Descent::Remnant);
-            let striped_bytes = plan
-                .stripe
-                .as_ref()
-                .and_then(|it| Some(it.source_bytes[it.stripe.place_of(index)?]));
+            let was_striped = plan.stripe.is_some();
             let decision = Decision::Pending;
             let shard = Shard {
                 plan,
@@ -194,12 +210,15 @@ impl<'a> Tally<'a> {
                 decision,
                 quickest,
                 keepers_may_reuse,
-                striped_bytes,
+                was_striped,
+                cells: None,
+                handovers: 0,
             };
             tally.shards.insert(index, shard);
             voters.iter().for_each(|voter| tally.assign(index, voter, order.clone()));
             keepers.into_iter().for_each(|keeper| tally.assign_keeper(index, keeper));
         }
+        tally.make_forecast();
         tally
     }
 
@@ -245,7 +264,8 @@ impl<'a> Tally<'a> {
         let Shard { tasks, stopped, .. } = self.shard(index);
         stopped.remove(&peer.id);
         let failure = tasks.remove(&peer.id).and_then(|task| task.failure);
-        tasks.insert(peer.id, Task { number, order, state, since, failure });
+        let (progress, is_aside) = Default::default();
+        tasks.insert(peer.id, Task { number, order, state, since, failure, progress, is_aside });
     }
 
     pub fn tasks(&self, node: NodeId) -> BTreeMap<u32, (TaskNumber, ShardTask)> {
@@ -257,6 +277,24 @@ impl<'a> Tally<'a> {
         self.shards_of(node).into_iter().map(task).collect()
     }
 
+    /// What each of a node's tasks is to wait for. The voters of a stripe keep step, so they never wait.
+    pub fn standings(&self, node: NodeId) -> BTreeMap<u32, Standing> {
+        let standing = |shard: &Shard| {
+            let task = shard.tasks.get(&node).filter(|it| it.is_working())?;
+            if self.follows(shard, node) {
+                return Some(Standing::Follows(self.best_leaders(shard)));
+            }
+            let leads = || {
+                shard.tasks.keys().any(|&other| self.follows(shard, other))
+                    && self.best_leaders(shard).iter().any(|leader| leader.id == node)
+            };
+            let waits = task.is_aside && !shard.was_striped && !leads();
+            Some(if waits { Standing::Aside } else { Standing::Plain })
+        };
+        let shards = self.shards_of(node).into_iter();
+        shards.filter_map(|index| Some((index, standing(&self.shards[&index])?))).collect()
+    }
+
     /// A report replaces all the node's earlier receipts, so they always cite its present incarnation.
     pub fn report(&mut self, node: NodeId, report: &Report, now: Instant) -> Result<(), Halt> {
         self.now = now;
@@ -264,7 +302,8 @@ impl<'a> Tally<'a> {
         let has_restarted = self.roll.note_answer(node, report, now);
         let has_new_verdict = verdict != self.roll.verdict(node);
         self.headway.note(node, report, has_restarted, now);
-        self.speeds.note(node, report, now);
+        self.credit(node, report);
+        self.speeds.note(node, report, self.forecast.longest_gap(), now);
         let mut refusal = None;
         for index in self.shards_of(node) {
             let shard = self.shards.get_mut(&index).expect("the shard is the stage's");
@@ -307,7 +346,14 @@ impl<'a> Tally<'a> {
                 _ => {}
             }
             let mut has_news = task.state != state;
+            if has_news {
+                tracing::debug!(%node, shard = index, after = ?(now - self.started), "a task ended");
+            }
             task.state = state;
+            task.progress = report.progress.get(&index).copied().unwrap_or_default();
+            let ShardProgress { cells, bricks_done, bricks_computed, .. } = task.progress;
+            shard.cells = shard.cells.or(Some(cells).filter(|&cells| cells > 0));
+            shard.keepers_may_reuse &= !task.folds() || 2 * bricks_computed <= bricks_done + 1;
             if let Some(&vote) = report.votes.get(&index) {
                 has_news |= shard.ballot.vote_of(node) != Some(vote)
                     || !shard.ballot.has_voted_in(node, report.presence);
@@ -363,10 +409,13 @@ impl<'a> Tally<'a> {
         }
         (self.members, self.now) = (members, now);
         self.speeds.judge(now);
+        self.make_forecast();
+        self.log_forecast();
+        let mut changed = self.relieve();
         self.open.clone().into_iter().for_each(|index| self.count(index));
         self.review_stripes();
         self.note_first_tries();
-        let mut changed = self.staff(self.open.clone());
+        changed.extend(self.staff(self.open.clone()));
         changed.extend(self.stop_losers());
         self.check_headway().map(|()| changed)
     }
@@ -395,10 +444,11 @@ impl<'a> Tally<'a> {
 
     /// What the workers are told. A lost node is not slow, and may be quick once it returns.
     pub fn outlook(&self) -> Outlook {
-        let mut outlook = Outlook { unkept: self.unkept.clone(), ..self.speeds.outlook() };
-        outlook.lost.extend(self.losses.iter().flat_map(|(losses, _)| &losses.shards));
-        outlook.slow.retain(|&node| !self.roll.verdict(node).is_lost());
-        outlook
+        let mut slow = self.speeds.slow();
+        slow.extend(self.relieved.iter().filter(|&&node| self.is_slow(node)));
+        slow.retain(|&node| !self.roll.verdict(node).is_lost());
+        let lost = self.losses.iter().flat_map(|(losses, _)| &losses.shards).copied().collect();
+        Outlook { slow, unkept: self.unkept.clone(), still_for: self.speeds.still_for(), lost }
     }
 
     /// Staffs one node's shards, so that news of it is acted on before the next tick.

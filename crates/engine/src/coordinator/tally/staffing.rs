@@ -8,20 +8,17 @@ use halocline_core::{Digest, ErrorKind, NodeId, Peer};
 use super::{Shard, Tally, Task};
 use crate::{
     coordinator::{roll::member, shards::ShardPlan},
-    crosscheck::vote::{Decision, QUORUM},
+    crosscheck::vote::Decision,
     timeouts,
     wire::{ShardTask, TaskState},
 };
 
 /// Nodes tried for one shard, besides those that have its source.
 const SUBSTITUTES: usize = 8;
-/// A shard that nobody has made goes no further while this many nodes are down. All of them count,
-/// since an earlier attempt may have killed them.
-const MOST_VICTIMS: usize = 5;
 
 /// What a shard lacks, if every task that is going well succeeds.
 #[derive(Clone, Copy, PartialEq)]
-enum Want {
+pub(super) enum Want {
     /// A node to make it, since it is short of votes, or no live node has it.
     Maker,
     /// Any node to copy it.
@@ -43,66 +40,90 @@ impl Tally<'_> {
         let mut changed = BTreeSet::new();
         for index in shards {
             while let Some((peer, order)) = self.next_task(&self.shards[&index]) {
-                if let ShardTask::Borrow(loan) = &order {
-                    for lender in loan.values().filter_map(|source| source.lenders.first()) {
-                        *self.loans.entry(lender.id).or_default() += 1;
-                    }
-                }
-                self.assign(index, &peer, order);
-                *self.further_tasks.entry(peer.id).or_default() += 1;
-                *self.burdens.entry(peer.id).or_default() +=
-                    self.shards[&index].burden_on(&peer).unwrap_or(0);
+                self.name_substitute(index, &peer, order);
                 changed.insert(peer);
             }
         }
         changed
     }
 
-    /// How many tasks have been given since the start.
-    pub fn substitutes(&self) -> u64 {
-        self.further_tasks.values().sum()
+    pub(super) fn name_substitute(&mut self, index: u32, peer: &Peer, order: ShardTask) {
+        let work = self.work(&self.shards[&index], peer.id, &order);
+        self.forecast.add(peer.id, &work);
+        tracing::debug!(
+            shard = index,
+            after = ?(self.now - self.started),
+            copies = order.is_copy(),
+            lenders = ?Vec::from_iter(work.lenders.iter().map(NodeId::to_string)),
+            "a substitute is named: {}",
+            self.forecast.account_of(peer.id),
+        );
+        self.assign(index, peer, order);
+        self.substitutes += 1;
     }
 
     /// The nodes that the stage has stopped waiting for, though they may not count as down yet.
     pub fn late_nodes(&self) -> impl Iterator<Item = &Peer> {
-        self.speeds.late().map(|node| self.roll.peer(node))
+        self.speeds.overdue().map(|node| self.roll.peer(node))
     }
 
     fn next_task(&self, shard: &Shard) -> Option<(Peer, ShardTask)> {
         let want = self.want(shard)?;
-        let (order, custody) = (self.order(shard, want), self.custody_of(shard));
+        let order = self.order(shard, want);
+        let (peer, _) = self.best_taker(shard, (want, &order), self.prospects(shard))?;
+        Some((peer.clone(), order))
+    }
+
+    /// The best node to make a shard in place of one that is late, unless even that is a poor choice.
+    pub(super) fn taker_in_place_of(&self, shard: &Shard, late: NodeId) -> Option<Peer> {
+        let (order, mut others) = (self.order(shard, Want::Maker), self.prospects(shard));
+        others.retain(|&node| node != late);
+        let (peer, is_good) = self.best_taker(shard, (Want::Maker, &order), others)?;
+        (is_good && self.may_be_cited(peer.id)).then(|| peer.clone())
+    }
+
+    /// The node that would carry out an order soonest, among those that suit it best, and whether
+    /// nothing speaks against it. `others` will have the shard too.
+    fn best_taker<'s>(
+        &'s self,
+        shard: &'s Shard,
+        (want, order): (Want, &ShardTask),
+        others: Vec<NodeId>,
+    ) -> Option<(&'s Peer, bool)> {
         let ShardPlan { sources, voters, heirs, kept_on, stripe, .. } = &shard.plan;
+        let custody = self.custody_of(shard);
         let (custody, others) = match stripe {
             Some(plan) => {
                 let others = plan.nodes.iter().filter(|&&it| voters.iter().all(|own| own.id != it));
                 (&self.stripe_custody, others.copied().collect())
             }
-            None => (&*custody, self.prospects(shard)),
+            None => (&*custody, others),
         };
         let ranked = self.candidates(shard, want).into_iter().filter_map(|peer| {
             let crowds = !custody.adds(peer.id, &others);
             if want == Want::Holder && (crowds && stripe.is_none() || !self.may_be_cited(peer.id)) {
                 return None;
             }
-            let is_repeat = self.would_repeat(shard, peer.id, &order)?;
+            let is_repeat = self.would_repeat(shard, peer.id, order)?;
+            let is_unfit = self.is_missed(peer.id)
+                || self.is_slow(peer.id) && self.relieved.contains(&peer.id);
             let lacks_kept_work = want == Want::Maker && !kept_on.contains(&peer.id);
-            let has_other_place = self.has_other_place(shard, peer.id);
-            let is_poor = (is_repeat, self.is_replaced(peer.id), lacks_kept_work, has_other_place);
-            let is_outside = [sources, voters].map(|nodes| !nodes.contains(peer));
-            let load = (self.further_tasks.get(&peer.id), self.loans.get(&peer.id));
+            let is_poor =
+                (is_repeat, is_unfit, lacks_kept_work, self.has_other_place(shard, peer.id));
+            // A stripe was chosen for its fast links, and its trouble makes many tasks at once, whose
+            // sources are on a few nodes.
+            let is_outside =
+                [sources, voters].map(|nodes| !shard.was_striped && !nodes.contains(peer));
+            let work = self.work(shard, peer.id, order);
+            // Numbers that are not negative have the order of their bits.
+            let end = self.forecast.end_with(peer.id, &work).to_bits();
             // The same replicas get the same substitute from job to job, which keeps groups few.
             let draw = Digest::of_value(&(sources.first().map(|first| first.id), peer.id));
-            let is_slow = self.speeds.is_slow(peer.id);
-            // A stripe's trouble makes many tasks at once, whose sources are on a few nodes. It was
-            // chosen for its fast links, so the disk with the least to do comes first.
-            let burden = shard
-                .burden_on(peer)
-                .map(|more| (crowds, is_slow, more + self.burdens.get(&peer.id).unwrap_or(&0)));
-            let otherwise = (is_outside, crowds, is_slow, !heirs.contains(peer), load, draw);
-            Some(((is_poor, burden, otherwise), peer))
+            let is_slow = self.is_slow(peer.id);
+            let rank = (is_poor, is_outside, crowds, is_slow, !heirs.contains(peer), end, draw);
+            Some((rank, peer, !(is_repeat || is_unfit || crowds || is_slow)))
         });
-        let (_, peer) = ranked.min()?;
-        Some((peer.clone(), order))
+        ranked.min().map(|(_, peer, is_good)| (peer, is_good))
     }
 
     /// The nodes whose copies will count, if every task that is going well succeeds.
@@ -136,7 +157,7 @@ impl Tally<'_> {
         is_wanted.then_some(want)
     }
 
-    fn order(&self, shard: &Shard, want: Want) -> ShardTask {
+    pub(super) fn order(&self, shard: &Shard, want: Want) -> ShardTask {
         if want != Want::Maker {
             let (_, sealed) = self.holders(shard).next().expect("it would want a maker otherwise");
             let from = self.holders(shard).map(|(node, _)| self.roll.peer(node).clone()).collect();
@@ -147,9 +168,17 @@ impl Tally<'_> {
         }
         // The lenders that have voted come first, since the disk of any other may have stalled.
         let mut loan = shard.plan.loan.clone();
+        let has_failed = shard.tasks.values().any(|task| task.failure.is_some());
         for source in loan.values_mut() {
+            // A node that is relieved of a shard lends none of it, if two others can.
+            let is_free = |it: &Peer| {
+                self.answers(it.id) && shard.tasks.get(&it.id).is_none_or(|task| !task.is_aside)
+            };
+            if !has_failed && source.lenders.iter().filter(|it| is_free(it)).count() > 1 {
+                source.lenders.retain(is_free);
+            }
             source.lenders.sort_by_key(|&Peer { id, .. }| {
-                (self.speeds.is_slow(id), !shard.ballot.has_voted(id), self.loans.get(&id))
+                (self.is_slow(id), !shard.ballot.has_voted(id), self.forecast.to_lend(id) as u64)
             });
         }
         ShardTask::Borrow(loan)
@@ -165,36 +194,6 @@ impl Tally<'_> {
             }
             Want::Maker | Want::Holder => sources.chain(self.takers(shard)).collect(),
         }
-    }
-
-    /// Until some node has shown that a shard can be made, it stays with its source, unless a node
-    /// is still at it and only slow. One that has no source moves on, but not from one silent node
-    /// to the next, since it may be killing them. An upload's moves on once a replica has failed at
-    /// it, since another node may reach the replicas that this one cannot. The member of a
-    /// dissolved stripe moves on if a node is still at it, and no more are down than may be by chance.
-    fn may_be_made_anywhere(&self, shard: &Shard) -> bool {
-        let is_down = |it: &&Member| !it.alive || !self.answers(it.peer.id);
-        let down = || self.members.iter().filter(is_down).count();
-        shard.ballot.voters().len() > 0
-            || shard.tasks.keys().any(|&node| self.refusers.has_voted(node))
-            || shard.has_lost_stripe() && self.hopeful(shard).next().is_some() && down() < QUORUM
-            || self.has_keepers_outlived_holder(shard)
-            || self.is_only_slow(shard)
-            || matches!(shard.plan.task, ShardTask::Gather(_))
-                && shard.tasks.values().any(|task| task.failure.is_some())
-            || shard.plan.task == ShardTask::Generate
-                && self.hopeful(shard).next().is_none()
-                && down() < MOST_VICTIMS
-    }
-
-    /// Whether a node is late with a shard, and nothing suggests that the shard stops its nodes.
-    /// One that it has stopped looks late as it comes back, and the leader still misses it.
-    fn is_only_slow(&self, shard: &Shard) -> bool {
-        let has_stopped = |node: &&NodeId| self.roll.has_stopped(**node) || !self.is_heard(**node);
-        let is_late =
-            |node| self.is_replaced(node) && (self.is_heard(node) || !self.has_had_setback());
-        self.live(shard).any(|(node, task)| task.is_working() && is_late(node))
-            && shard.tasks.keys().filter(has_stopped).count() < QUORUM
     }
 
     /// The members that may be given a shard, whether or not they have its source.
@@ -236,12 +235,12 @@ impl Tally<'_> {
     }
 
     pub(super) fn is_given_up(&self, shard: &Shard, node: NodeId, task: &Task) -> bool {
-        self.is_replaced(node) || self.is_overdue(shard, node, task)
+        task.is_aside || self.is_missed(node) || self.is_overdue(shard, node, task)
     }
 
-    /// With one copy, a substitute would have only the slow node to borrow from.
-    fn is_replaced(&self, node: NodeId) -> bool {
-        self.copies > 1 && (self.speeds.should_replace(node) || !self.is_heard(node))
+    /// With one copy, a substitute would have only that node to borrow from.
+    pub(super) fn is_missed(&self, node: NodeId) -> bool {
+        self.copies > 1 && !self.is_heard(node)
     }
 
     /// Whether a task is far behind for a cause that no report shows, such as a slow link.

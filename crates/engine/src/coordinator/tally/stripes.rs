@@ -4,7 +4,7 @@
 //! A keeper is never replaced: if one is in trouble, or the places do not fit together, the stripe
 //! *dissolves*, and its members need their copies like any other shard.
 
-use halocline_core::{Digest, NodeId, Peer};
+use halocline_core::{Digest, NodeId};
 
 use super::{Finished, Shard, Tally, Task};
 use crate::{
@@ -15,12 +15,7 @@ use crate::{
 
 impl Shard {
     pub(super) fn has_lost_stripe(&self) -> bool {
-        self.striped_bytes.is_some() && self.plan.stripe.is_none()
-    }
-
-    /// About the bytes that a node would read and write to make it, if it was to be in a stripe.
-    pub(super) fn burden_on(&self, peer: &Peer) -> Option<u64> {
-        Some(self.striped_bytes? * if self.plan.sources.contains(peer) { 2 } else { 1 })
+        self.was_striped && self.plan.stripe.is_none()
     }
 
     fn folded_by(&self, keeper: NodeId) -> Option<&Folded> {

@@ -34,6 +34,7 @@ fn tally(start: Instant) -> Tally<'static> {
         voters,
         task,
         loan: Loan::new(),
+        density: 1.0,
         heirs: Vec::new(),
         kept_on: Vec::new(),
     };

@@ -44,6 +44,8 @@ impl Lineup {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use futures::future::{join, join_all};
     use tokio::{sync::Semaphore, time::sleep};
 
@@ -59,7 +61,7 @@ mod tests {
             served.lock().push(brick);
         };
         let open = async {
-            sleep(std::time::Duration::from_secs(1)).await;
+            sleep(Duration::from_secs(1)).await;
             turns.add_permits(1);
         };
         join(join_all([0, 1, 2, 3, 5].map(&serve)), open).await;

@@ -5,7 +5,9 @@ mod progress;
 mod resources;
 mod routes;
 mod sources;
+mod standing;
 mod stripes;
+mod work;
 
 use std::{sync::Arc, time::Duration};
 
@@ -20,7 +22,9 @@ pub use self::{
     resources::Resources,
     routes::Routes,
     sources::{LazyManifest, Sources, StoredBrick},
+    standing::Standings,
     stripes::Stripes,
+    work::WorkMeter,
 };
 use super::plan::StagePlan;
 use crate::{
@@ -42,6 +46,8 @@ pub struct Context {
     pub restorer: Restorer,
     pub resources: Resources,
     pub progress: RunProgress,
+    pub work: WorkMeter,
+    pub standings: Standings,
     /// Cancelled when the run is stopped.
     pub stop: CancellationToken,
     /// Its [`Spec`], as it was sent.
@@ -62,6 +68,7 @@ impl Context {
     ) -> Self {
         let plan =
             StagePlan::new(spec.stage.clone(), spec.layout.clone(), spec.lineage, spec.epoch);
+        let plan = Arc::new(plan);
         let (nodes, stopwatch) = (placement.nodes().len(), Stopwatch::new(local.workers().cores()));
         let part = f64::from(local.catalog.copies()) / nodes.max(1) as f64;
         let bytes = (stage_bytes(&spec.stage) as f64 * part) as u64;
@@ -86,7 +93,9 @@ impl Context {
             resources,
             progress: RunProgress::new(stopwatch, local.platform.disk_meter.clone()),
             stop: CancellationToken::new(),
-            plan: Arc::new(plan),
+            work: WorkMeter::new(plan.clone()),
+            standings: Standings::default(),
+            plan,
             local,
             id,
         }
@@ -99,6 +108,11 @@ impl Context {
         }
         let bricks_left = self.bricks.saturating_sub(self.progress.report().bricks_done);
         self.bytes / self.bricks.max(1) * bricks_left
+    }
+
+    /// Whether this node makes a shard as a substitute, from the source on other nodes.
+    pub fn borrows(&self, shard: u32) -> bool {
+        !self.routes.is_stored_here(shard) && self.stripes.holder(shard) != Some(self.local.me().id)
     }
 
     /// The replicas to ask for a brick's total in a scan. A holder comes first, since it reads the brick anyway.

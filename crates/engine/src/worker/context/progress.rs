@@ -6,7 +6,7 @@ use std::{
 };
 
 use halocline_core::{BrickId, Error, ErrorKind, Region};
-use halocline_platform::{Activity, DiskLoad, DiskMeter, Lap, Stopwatch};
+use halocline_platform::{Activity, DiskMeter, Lap, Stopwatch};
 use halocline_store::{Entry, Size, parity::Imprint};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,7 @@ use tokio::{
 use crate::{
     chart::{Phase, Shown},
     timeouts,
-    wire::{Load, Outline, Report, ShardReuse, ShardTask, TaskNumber, TaskState, Usage, Written},
+    wire::{Load, Outline, Report, ShardReuse, ShardTask, TaskNumber, TaskState, Written},
     worker::plan::StagePlan,
 };
 
@@ -76,11 +76,8 @@ pub struct RunProgress {
     under_way: Mutex<BTreeSet<(BrickId, Phase)>>,
     /// See [`Report::headway`].
     finished: Mutex<BTreeSet<(BrickId, Phase)>>,
-    /// How many bricks each shard has that it has begun to make.
-    bricks: Mutex<BTreeMap<u32, u64>>,
     stopwatch: Stopwatch,
-    /// The node's, and what it showed when the run began.
-    disk_meter: (DiskMeter, DiskLoad),
+    disk_meter: DiskMeter,
     started: Instant,
     /// When any node last worked on the stage, as far as the coordinator has said.
     stirred: Mutex<Instant>,
@@ -109,9 +106,8 @@ impl RunProgress {
             folded: Mutex::default(),
             under_way: Mutex::default(),
             finished: Mutex::default(),
-            bricks: Mutex::default(),
             stopwatch,
-            disk_meter: (disk_meter.clone(), disk_meter.load()),
+            disk_meter,
             started: Instant::now(),
             stirred: Instant::now().into(),
         }
@@ -216,7 +212,7 @@ impl RunProgress {
         drop(timeout(hold, news.wait_for(has_news)).await);
     }
 
-    /// The report, without its counts, reuses, phases and incarnation.
+    /// The report, without its counts, reuses, phases, incarnation and [work](super::WorkMeter).
     pub fn report(&self) -> Report {
         let news = self.news.borrow().clone();
         let bricks_done = self.made.lock().len() as u64 + *self.folded.lock();
@@ -226,23 +222,16 @@ impl RunProgress {
 
     fn load(&self) -> Load {
         use Activity::*;
-        let ((meter, before), spent) = (&self.disk_meter, self.stopwatch.spent());
-        let (disk, (bytes, busy)) = (meter.load(), self.stopwatch.output());
-        let held_up = |by: &[Activity]| by.iter().map(|&it| spent[it as usize]).sum();
+        let spent = self.stopwatch.spent();
         Load {
-            bricks: self.bricks.lock().values().sum(),
-            disk: Usage {
-                bytes: disk.bytes - before.bytes,
-                busy: disk.busy - before.busy,
-                held_up: held_up(&[Read, Write]),
-            },
-            cores: Usage { bytes, busy, held_up: held_up(&[Summarise, Compute, Queue]) },
-            longest_disk_call: disk.longest_call,
+            bytes: self.stopwatch.output().0,
+            own_time: [Summarise, Compute, Read, Write, Queue]
+                .map(|it| spent[it as usize])
+                .iter()
+                .sum(),
+            longest_disk_call: self.disk_meter.load().longest_call,
+            ..Load::default()
         }
-    }
-
-    pub fn note_bricks(&self, shard: u32, count: usize) {
-        self.bricks.lock().insert(shard, count as u64);
     }
 
     /// See [`Outlook::still_for`](crate::wire::Outlook::still_for).

@@ -22,6 +22,10 @@ pub struct Resources {
     output_account: Account,
     exchange_account: Account,
     output_turns: Semaphore,
+    /// A borrowed brick mostly waits for the link, and the node's own go on meanwhile.
+    borrowed_turns: Semaphore,
+    /// Further turns for the bricks that other nodes wait to start.
+    followed_turns: Semaphore,
     lineup: Lineup,
     summary_turns: Semaphore,
     /// An author and its witnesses keep the same order, and so can share their reading.
@@ -51,6 +55,8 @@ impl Resources {
             output_account: account(priority).timed(timer, Activity::Compute),
             exchange_account: account(priority.awaited()).timed(timer, Activity::Summarise),
             output_turns: Semaphore::new(cores + 2 + lanes + for_disks),
+            borrowed_turns: Semaphore::new(cores + 2),
+            followed_turns: Semaphore::new(cores),
             lineup: Lineup::default(),
             summary_turns: Semaphore::new(cores + 1 + for_disks),
             summary_lineup: Lineup::default(),
@@ -88,9 +94,23 @@ impl Resources {
         }
     }
 
-    /// Waits for a turn at computing one of the output's bricks, in the order of the [`Lineup`].
-    pub async fn brick_turn(&self, brick: BrickId) -> SemaphorePermit<'_> {
-        self.lineup.in_order(brick, || self.output_turn()).await
+    /// Waits for a turn at computing one of the output's bricks, in the order of the [`Lineup`] until
+    /// its shard is `followed`.
+    pub async fn brick_turn(&self, brick: BrickId, followed: impl Future) -> SemaphorePermit<'_> {
+        let hurrying = async {
+            followed.await;
+            self.followed_turns.acquire().await.expect("turns are never closed")
+        };
+        tokio::select! {
+            biased;
+            turn = self.lineup.in_order(brick, || self.output_turn()) => turn,
+            turn = hurrying => turn,
+        }
+    }
+
+    /// The same for a brick whose source is on other nodes.
+    pub async fn borrowed_turn(&self) -> SemaphorePermit<'_> {
+        self.borrowed_turns.acquire().await.expect("turns are never closed")
     }
 
     /// Waits for a turn at a pass over a brick that other bricks wait for.

@@ -25,6 +25,7 @@ pub async fn collect_upload(
     shard: ShardId,
     manifest: &Manifest,
 ) -> Result<Sealed, Shortfall> {
+    let _trying = context.work.begin(shard.index, false);
     let replicas = context.routes.replica_set(shard.index);
     let from =
         Source::new(&context.local, shard, replicas.all(), context.resources.output_account());
@@ -39,6 +40,7 @@ pub async fn copy_shard(
     sealed: Sealed,
     from: &[Peer],
 ) -> Result<Sealed, Shortfall> {
+    let _trying = context.work.begin(shard.index, true);
     let (hash, account) = (sealed.manifest, context.resources.output_account());
     let from = Source::new(&context.local, shard, from, account);
     let at_once = async {
@@ -70,6 +72,7 @@ async fn collect(
         let stored = context.restorer.restore(from, entry, shard).await?;
         Ok(Made::new(entry, Size { stored, shared: 0 }, Origin::New))
     };
-    let bricks = manifest.0.keys().copied().collect();
+    let bricks = Vec::from_iter(manifest.0.keys().copied());
+    context.work.note_bricks(shard.index, &bricks);
     seal(context, shard, bricks, AT_ONCE, |brick| copy(brick).boxed()).await
 }

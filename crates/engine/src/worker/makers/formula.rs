@@ -156,11 +156,18 @@ impl FormulaMaker {
 
     async fn take_place(&self, brick: BrickId) -> Place<'_> {
         let column_turn = self.exchange.column_turn(brick).await;
-        // The voters of a striped shard keep to their own order, and not to the queue's.
-        if self.context.stripes.of(self.plan.layout().shard_of(brick)).is_some() {
+        let shard = self.plan.layout().shard_of(brick);
+        // The voters of a striped shard keep to their own order, and not to the queue's. A borrowed
+        // brick would hold the queue up.
+        if self.context.stripes.of(shard).is_some() || self.context.borrows(shard) {
             return Place { column_turn, ..Place::default() };
         }
-        Place { column_turn, ticket: self.exchange.ticket(brick).await, ..Place::default() }
+        let ticket = tokio::select! {
+            biased;
+            () = self.context.standings.followed(shard) => None,
+            ticket = self.exchange.ticket(brick) => ticket,
+        };
+        Place { column_turn, ticket, ..Place::default() }
     }
 
     /// Waits for whatever the brick needs from other nodes.
@@ -185,11 +192,13 @@ impl FormulaMaker {
         if let (Some(voters), Purpose::Output(_)) = (voters, &purpose) {
             opened.bricks.values_mut().for_each(|brick| brick.read_with(voters.clone()));
         }
+        let cells_made = self.context.work.counter(opened.inputs.brick());
         let mut totals = ScanTotals::of(&opened.inputs);
         let promised =
             scans.iter().filter_map(|&scan| totals.promise(&opened.inputs, scan)).collect();
         let launched = self.exchange.launch(opened, purpose).await?;
-        Ok((Output::new(launched, totals, slab_keys, kept, local.platform.host.clone()), promised))
+        let output = Output::new(launched, totals, slab_keys, kept, local.platform.host.clone());
+        Ok((output.counting(cells_made), promised))
     }
 
     /// Runs the pass, and writes its tiles beside any that are `kept`. If the shard is in a stripe, it
@@ -203,13 +212,16 @@ impl FormulaMaker {
         kept: Option<Inheritance>,
         Place { column_turn, ticket, lane, owed }: Place<'_>,
     ) -> Result<(Placed, Imprint)> {
-        let Context { resources, progress, stripes, .. } = &*self.context;
+        let Context { resources, progress, standings, stripes, .. } = &*self.context;
         let handed_on = column_turn.iter().flat_map(ColumnTurn::scans).copied();
         let scans = Vec::from_iter(handed_on.chain(owed.as_ref().map(OwedTotal::scan)));
         let (output, promised) = self.launch(work, purpose, kept, &scans).await?;
 
         let _working = ticket.as_ref().map(Ticket::start_work);
-        let turn = resources.brick_turn(key.brick).await;
+        let turn = match self.context.borrows(shard.index) {
+            true => resources.borrowed_turn().await,
+            false => resources.brick_turn(key.brick, standings.followed(shard.index)).await,
+        };
         match column_turn {
             Some(column_turn) => self.exchange.hand_on(column_turn, promised),
             None => self.exchange.offer(key.brick, &promised),

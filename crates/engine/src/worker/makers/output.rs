@@ -3,7 +3,10 @@
 use std::{
     collections::BTreeMap,
     mem,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     task::{Context, Poll},
 };
 
@@ -85,6 +88,7 @@ pub struct Output {
     /// Whether the pass lacks a tile, so that trying again in the same turn would be in vain.
     is_waiting: bool,
     _lane: Option<Lane>,
+    cells_made: Arc<AtomicU64>,
 }
 
 impl Output {
@@ -104,7 +108,13 @@ impl Output {
             imprint: None,
             is_waiting: false,
             _lane: None,
+            cells_made: Arc::default(),
         }
+    }
+
+    /// Has it count its cells as it makes them.
+    pub fn counting(self, cells_made: Arc<AtomicU64>) -> Self {
+        Self { cells_made, ..self }
     }
 
     /// Has it keep a lane until its last tile is made. The next brick does not wait for the disk.
@@ -126,6 +136,7 @@ impl Producer for Output {
         let has_more = self.launched.pass.advance(|position, tile| {
             self.host.computed("cells", &mut tile.cells);
             packer.add_with(position, &tile.cells, &tile.packings);
+            self.cells_made.fetch_add(tile.region.cells(), Relaxed);
             if let Some((key, imprint)) = &self.imprint {
                 let (number, form) = packer.latest_form();
                 imprint.lock().add(Imprint::of_tile(*key, number, form));

@@ -1,0 +1,265 @@
+//! Relieving the nodes that will finish late: work goes to the node that would finish it soonest.
+//!
+//! The late node's task is not stopped, but *set aside* until it has finished its others. So a wrong
+//! [forecast](super::forecast) loses no work, and whoever finishes first stops the [loser](super::losers).
+
+use std::{collections::BTreeSet, iter::repeat, time::Duration};
+
+use halocline_core::{NodeId, Peer};
+use tracing::Level;
+
+use super::{
+    Shard, Tally, Task,
+    forecast::{POOR_BORROWER, Work},
+    staffing::Want,
+};
+use crate::{
+    crosscheck::vote::Decision,
+    wire::{Loan, Report, ShardTask, TaskState},
+};
+
+/// How often one shard's work may change hands. Each time drops the bricks that are under way.
+const MOST_HANDOVERS: u32 = 6;
+/// Others go round a node that has been relieved, while its rate is under this part of the usual one.
+const GONE_ROUND: f64 = 0.75;
+/// Work that reads no source makes an archive, which later jobs want evenly spread. So it moves only
+/// off a node whose pace is under this.
+const POOR_ARCHIVER: f64 = 0.2;
+/// The first guess of the links counts on so many tasks a node, however few a stage has.
+const LEAST_TASKS: f64 = 12.0;
+/// How often the forecast is logged at first, and for how many of the latest nodes.
+const LOG_PERIOD: Duration = Duration::from_millis(500);
+const LOGGED_NODES: usize = 8;
+
+impl Shard {
+    /// Whether a node's task is part of a stripe.
+    fn ties(&self, node: NodeId) -> bool {
+        self.plan.stripe.is_some() || self.tasks[&node].folds()
+    }
+}
+
+impl Tally<'_> {
+    pub(super) fn make_forecast(&mut self) {
+        let sizes = Vec::from_iter(self.shards.values().filter_map(|shard| shard.cells));
+        self.usual_cells = (sizes.iter().sum::<u64>() as f64 / sizes.len().max(1) as f64).max(1.0);
+        let tasks = self.open_shards().flat_map(|shard| self.live(shard).zip(repeat(shard)));
+        let tasks =
+            tasks.filter(|((_, task), _)| task.is_working()).map(|((node, task), shard)| {
+                (node, self.work_left(shard, node), !self.is_given_up(shard, node, task))
+            });
+        let rates = self.speeds.rates(self.now).filter(|(node, _)| self.answers(*node));
+        let age = (self.now - self.started).as_secs_f64();
+        let tasks_a_node = (self.copies * self.shards.len()) as f64 / self.shards_of.len() as f64;
+        let cells = (self.usual_cells, self.usual_cells * tasks_a_node.max(LEAST_TASKS));
+        self.forecast = self.forecast.next(age, cells, rates, tasks);
+    }
+
+    pub(super) fn log_forecast(&mut self) {
+        let period = LOG_PERIOD.max((self.now - self.started) / 10);
+        if tracing::enabled!(Level::DEBUG) && self.now - self.logged >= period {
+            self.logged = self.now;
+            tracing::debug!("forecast: {}", self.forecast.basis());
+            for node in self.forecast.latest_first().into_iter().take(LOGGED_NODES) {
+                tracing::debug!("  {}", self.forecast.account_of(node));
+            }
+        }
+    }
+
+    /// Counts the work that a report is the first to show, for its node and for the lenders.
+    pub(super) fn credit(&mut self, node: NodeId, report: &Report) {
+        for (index, progress) in &report.progress {
+            let Some(shard) = self.shards.get(index) else { continue };
+            let Some(task) = shard.tasks.get(&node) else { continue };
+            let cells = progress.cells_done.saturating_sub(task.progress.cells_done) as f64;
+            let work = Work { cells, ..self.work(shard, node, &task.order) };
+            let (making, lending) = self.forecast.costs(&work);
+            self.speeds.credit(node, making, work.carried());
+            work.lenders.iter().for_each(|&lender| self.speeds.credit(lender, lending, 0.0));
+        }
+    }
+
+    /// What a node would have to do, if it were given this order.
+    pub(super) fn work(&self, shard: &Shard, node: NodeId, order: &ShardTask) -> Work {
+        let has_source = shard.plan.sources.iter().any(|it| it.id == node);
+        match order {
+            // A stripe was chosen for its fast links.
+            _ if shard.was_striped => self.work_from(shard, &[]),
+            ShardTask::Copy { from, .. } => self.work_from(shard, from),
+            ShardTask::Borrow(loan) if !has_source => self.borrowed_work(shard, loan),
+            _ => self.work_from(shard, &[]),
+        }
+    }
+
+    fn borrowed_work(&self, shard: &Shard, loan: &Loan) -> Work {
+        self.work_from(shard, loan.values().next().map_or(&[], |it| &it.lenders))
+    }
+
+    pub(super) fn work_from(&self, shard: &Shard, lenders: &[Peer]) -> Work {
+        let lenders = lenders.iter().map(|lender| lender.id).filter(|&it| self.answers(it));
+        let (quick, slow): (Vec<_>, _) = lenders.partition(|&it| !self.is_slow(it));
+        let cells = shard.cells.map_or(self.usual_cells, |cells| cells as f64);
+        Work {
+            cells,
+            density: shard.plan.density,
+            lenders: if quick.is_empty() { slow } else { quick },
+        }
+    }
+
+    /// Until a node has sealed a shard, it has something left.
+    fn work_left(&self, shard: &Shard, node: NodeId) -> Work {
+        let task = &shard.tasks[&node];
+        let all = self.work(shard, node, &task.order);
+        Work { cells: (all.cells - task.progress.cells_done as f64).max(1.0), ..all }
+    }
+
+    /// Whether other nodes should not wait for this one, if they have a choice.
+    pub(super) fn is_slow(&self, node: NodeId) -> bool {
+        self.speeds.is_slow(node)
+            || self.relieved.contains(&node) && self.forecast.pace(node) < GONE_ROUND
+    }
+
+    /// Relieves the latest node of one task, for as long as that helps any. Gives the nodes whose
+    /// tasks have changed. With one copy, a substitute would have only the late node to borrow from.
+    pub(super) fn relieve(&mut self) -> BTreeSet<Peer> {
+        let mut changed = BTreeSet::new();
+        if self.copies == 1 {
+            return changed;
+        }
+        for node in self.speeds.slow() {
+            if self.forecast.is_late_for_stripes(node) {
+                self.give_up_stripes(node);
+            }
+        }
+        let (mut late, mut floor) = (Vec::from_iter(self.forecast.late()), 0f64);
+        loop {
+            late.sort_by_cached_key(|&node| self.forecast.end(node).to_bits());
+            let Some(node) = late.pop().filter(|&node| self.forecast.end(node) > floor) else {
+                return changed;
+            };
+            match self.hand_over_one(node) {
+                Some(taker) => {
+                    changed.extend([taker, self.roll.peer(node).clone()]);
+                    late.extend(self.forecast.is_late(node).then_some(node));
+                }
+                None => floor = floor.max(self.forecast.floor_set_by(node)),
+            }
+        }
+    }
+
+    /// The shards at which a node is at work, and has fallen behind another.
+    fn lagging(&self, node: NodeId) -> impl Iterator<Item = (u32, &Shard)> {
+        let open = self.shards_of(node).into_iter().filter(|index| self.open.contains(index));
+        open.map(|index| (index, &self.shards[&index])).filter(move |(_, shard)| {
+            shard.decision == Decision::Pending
+                && self.hopeful(shard).any(|it| it == node)
+                && shard.tasks[&node].order.gives_vote()
+                && (self.forecast.has_stopped(node)
+                    || self.live(shard).any(|(other, task)| self.is_ahead(other, task, node)))
+        })
+    }
+
+    /// If no other voter is ahead of a late node, then it is the shard that takes long, or what it
+    /// waits for. That would hold up a substitute too.
+    fn is_ahead(&self, voter: NodeId, task: &Task, late: NodeId) -> bool {
+        match task.state {
+            TaskState::Sealed(_) | TaskState::Folded(_) => true,
+            TaskState::Working => {
+                !task.is_aside && self.forecast.beats(self.forecast.end(voter), late)
+            }
+            TaskState::Failed { .. } | TaskState::Stopped => false,
+        }
+    }
+
+    /// Gives one of a node's tasks to a node that would finish it sooner, if there is one. A
+    /// task at a striped shard cannot be set aside, so to give it away would only add work.
+    fn hand_over_one(&mut self, node: NodeId) -> Option<Peer> {
+        let movable = self.lagging(node).filter(|(_, shard)| {
+            !shard.was_striped
+                && !shard.ties(node)
+                && self.may_lose(shard, node)
+                && shard.handovers < MOST_HANDOVERS
+                && self.forecast.is_relieved(node, &self.work_left(shard, node))
+        });
+        let movable = Vec::from_iter(movable.map(|(index, _)| index));
+        if let Some((index, rival)) = self.best_rival(node, &movable) {
+            self.put_aside(index, node, true);
+            self.put_aside(index, rival, false);
+            return Some(self.roll.peer(rival).clone());
+        }
+        let (index, taker) = self.best_substitute(node, &movable)?;
+        self.put_aside(index, node, true);
+        let order = self.order(&self.shards[&index], Want::Maker);
+        self.name_substitute(index, &taker, order);
+        Some(taker)
+    }
+
+    fn may_lose(&self, shard: &Shard, node: NodeId) -> bool {
+        if shard.plan.loan.is_empty() {
+            return self.forecast.is_under(POOR_ARCHIVER, node);
+        }
+        self.work_left(shard, node).lenders.is_empty()
+            || self.forecast.is_under(POOR_BORROWER, node)
+    }
+
+    /// A node whose task at one of these shards is set aside, and would now be finished sooner.
+    fn best_rival(&self, late: NodeId, shards: &[u32]) -> Option<(u32, NodeId)> {
+        let tasks =
+            shards.iter().flat_map(|index| self.live(&self.shards[index]).zip(repeat(index)));
+        let aside = tasks.filter(|((node, task), _)| {
+            task.is_working() && task.is_aside && !task.folds() && self.is_heard(*node)
+        });
+        let ends = aside.map(|((node, _), &index)| {
+            (self.forecast.end_with(node, &self.work_left(&self.shards[&index], node)), index, node)
+        });
+        let (end, index, rival) = ends.min_by(|a, b| a.0.total_cmp(&b.0))?;
+        self.forecast.beats(end, late).then_some((index, rival))
+    }
+
+    /// A further node for one of these shards: that whose lenders would finish first, counting twice
+    /// what the late node has made of it already.
+    fn best_substitute(&self, late: NodeId, shards: &[u32]) -> Option<(u32, Peer)> {
+        let costs = shards.iter().filter_map(|&index| {
+            let shard = &self.shards[&index];
+            let mut work = self.borrowed_work(shard, &shard.plan.loan);
+            work.lenders.retain(|&lender| lender != late);
+            let done = shard.tasks[&late].progress.cells_done as f64;
+            let end = self.forecast.lenders_end(&work);
+            let cost = self.forecast.lenders_end(&Work { cells: work.cells + 2.0 * done, ..work });
+            self.forecast.beats(end, late).then_some((cost, index, shard))
+        });
+        let (_, index, shard) = costs.min_by(|a, b| a.0.total_cmp(&b.0))?;
+        let taker = self.taker_in_place_of(shard, late)?;
+        let order = self.order(shard, Want::Maker);
+        let end = self.forecast.end_with(taker.id, &self.work(shard, taker.id, &order));
+        self.forecast.beats(end, late).then_some((index, taker))
+    }
+
+    /// Ceases to count on a node for any of its places in stripes. Other nodes are then found as they
+    /// are for a dead one. That cannot be undone, so it must be slow itself, and not only held up.
+    fn give_up_stripes(&mut self, node: NodeId) {
+        if !self.lagging(node).any(|(_, shard)| shard.ties(node)) {
+            return;
+        }
+        for index in self.shards_of(node) {
+            let shard = &self.shards[&index];
+            if self.hopeful(shard).any(|it| it == node) && shard.ties(node) {
+                self.put_aside(index, node, true);
+            }
+        }
+    }
+
+    fn put_aside(&mut self, index: u32, node: NodeId, is_aside: bool) {
+        let (account, basis) = (|| self.forecast.account_of(node), || self.forecast.basis());
+        tracing::debug!(shard = index, is_aside, "a task changes hands: {} {}", account(), basis());
+        let work = self.work_left(&self.shards[&index], node);
+        if is_aside {
+            self.forecast.remove(node, &work);
+            self.relieved.insert(node);
+        } else {
+            self.forecast.add(node, &work);
+        }
+        let shard = self.shard(index);
+        shard.handovers += u32::from(is_aside);
+        shard.tasks.entry(node).and_modify(|task| task.is_aside = is_aside);
+    }
+}
