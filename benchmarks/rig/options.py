@@ -9,6 +9,7 @@ from pathlib import Path
 from .everyday import EVERYDAY_JOBS
 from .faults import FAULTS
 from .jobs import JOBS, MAIN_JOBS
+from .stencils import STENCIL_JOBS, STENCIL_PRESETS
 
 #: A link's rate, as a multiple of that of all a node's disks.
 LINKS = {"flash": 0.1, "thin": 0.25, "half": 0.5, "two-thirds": 2 / 3, "even": 1, "fat": 3}
@@ -24,7 +25,7 @@ UPKEEP = "upkeep"
 PRESETS = {
     "deep": ("time=256,depth=50,lat=192,lon=320", "time=8"),
     "long": ("time=20000,depth=1,lat=160,lon=256", "time=1,lat=80,lon=52"),
-}
+} | STENCIL_PRESETS
 
 
 @dataclass(frozen=True)
@@ -81,7 +82,7 @@ def parse() -> Options:
     add(
         "--jobs",
         nargs="+",
-        choices=[*JOBS, *EVERYDAY_JOBS, DAY, UPKEEP],
+        choices=[*JOBS, *EVERYDAY_JOBS, *STENCIL_JOBS, DAY, UPKEEP],
         default=list(MAIN_JOBS),
         help="what to time",
     )

@@ -15,6 +15,7 @@ from .jobs import JOBS, SHORT_FILL, Job, Json
 from .network import Link
 from .options import DAY, UPKEEP, Options
 from .speeds import dealing
+from .stencils import STENCIL_JOBS
 from .trace import tracing
 from .upkeep import time_upkeep
 
@@ -43,7 +44,8 @@ def measure(build: Path, job: str, seed: int, links: list[Link], options: Option
             with _conditions(cluster, options):
                 figures, details = time_upkeep(cluster, source, seed), source
         else:
-            figures, details = _time_job(cluster, source, (JOBS | EVERYDAY_JOBS)[job], options)
+            jobs = JOBS | EVERYDAY_JOBS | STENCIL_JOBS
+            figures, details = _time_job(cluster, source, jobs[job], options)
         if options.logs:
             with options.logs.open("a") as logs:
                 logs.writelines(log.read_text() for log in sorted(cluster.folder.glob("*/log")))

@@ -114,6 +114,12 @@ fn hull(a: Range<u64>, b: Range<u64>) -> Range<u64> {
 }
 
 impl Gather {
+    /// The cells of a stored array of this rank, each at its own coordinates.
+    pub fn in_place(array: Stored, rank: usize) -> Self {
+        let indices = (0..rank).map(|axis| Index::Along { axis, offset: 0 }).collect();
+        Self { table: Table::Stored(array), indices }
+    }
+
     /// The axis of the grid that each of the table's follows.
     pub fn axes(&self) -> impl Iterator<Item = Option<usize>> {
         self.indices.iter().map(|index| match *index {

@@ -25,6 +25,7 @@ pub mod limits;
 mod lines;
 mod lists;
 mod map;
+mod margins;
 mod outline;
 mod packing;
 pub mod panics;

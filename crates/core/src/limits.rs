@@ -45,8 +45,10 @@ pub const LIST_BYTES: u64 = 256 << 20;
 pub const PACKED_LIST_BYTES: u64 = 80 << 20;
 /// Cells along an axis for each of which a step lists a position, a group or a place.
 pub const LISTED_CELLS: u64 = 1 << 24;
-/// Cells in a rolling window, and in a shift.
+/// Cells in a rolling window that is longer than its axis.
 pub const WINDOW: u64 = 1 << 14;
+/// Cells in any other.
+pub const LONG_WINDOW: u64 = 1 << 20;
 /// Weights of a stencil.
 pub const WEIGHTS: u64 = 1024;
 /// Bytes that a stencil takes from around one brick.

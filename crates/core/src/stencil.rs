@@ -92,7 +92,7 @@ pub struct Layer {
 /// A layer's operation.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum LayerAction {
-    /// A smoothing, a gradient or any weights. It wraps on each of its axes where a later layer that uses
+    /// A smoothing, a gradient, a short rolling window or any weights. It wraps on each of its axes where a later layer that uses
     /// it does.
     Stencil(Stencil),
     /// One that cannot fail.

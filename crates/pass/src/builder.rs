@@ -12,6 +12,7 @@ use crate::{
     run::Runner,
     scan::{Lanes, scanner},
     schedule::{Extent, Work},
+    sheets::sheets,
     stencil::Windows,
     table::Table,
 };
@@ -163,8 +164,12 @@ impl Builder {
         assert!(is_in_order, "operators are added from the last to the first");
         let (this, time) = (&self.formula.operators[operator], self.layout.time_axis);
         let mut reads = self.demand(operator, cells).window_times;
-        let mut extent =
-            Extent { tiling: self.tiling(operator, cells), skipped: 0, is_totalled: false };
+        let mut extent = Extent {
+            tiling: self.tiling(operator, cells),
+            sheets: None,
+            skipped: 0,
+            is_totalled: false,
+        };
         for axis in shared_axes(&self.formula, operator) {
             extent.tiling.region.0[axis].end = cells.0[axis].start + 1;
         }
@@ -215,7 +220,9 @@ impl Builder {
                 let input = self.formula.input_of(operator).dtype;
                 let runner =
                     this.run().map(|_| Runner::new(this, &extent.tiling, self.on_pause.clone()));
-                TileMaker::Stencil(Box::new(Windows::new(stencil.clone(), input, halos, runner)))
+                extent.sheets = sheets(this, stencil, &extent.tiling, time);
+                let windows = Windows::new(stencil.clone(), input, halos, runner);
+                TileMaker::Stencil(windows.in_sheets(extent.sheets.clone(), &self.on_pause).into())
             }
             (Action::Reduce(_), Input::Results(boxes)) => TileMaker::Results(boxes),
             _ => panic!("operator {operator} was given another kind of operator's input"),

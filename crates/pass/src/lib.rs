@@ -11,7 +11,7 @@
 //! 3. [`Pass::advance`] does about one tile's work. It reads stored tiles through a [`TileSource`],
 //!    and gives finished ones to a closure. The caller can stop between any two calls. A pass
 //!    does nothing while a stored tile is not at hand, and [`Pass::poll_ready`] waits for that.
-//!    It also does nothing from when a user's program pauses until that is next called.
+//!    It also does nothing from when a user's program or a large stencil pauses until that is next called.
 //! 4. [`Pass::take_finished_scans`] gives each scan's total and checkpoints as soon as they exist.
 //!
 //! `cargo run --release -p halocline-pass --example speed` times passes over tiles in memory.
@@ -22,6 +22,7 @@ mod pass;
 mod run;
 mod scan;
 mod schedule;
+mod sheets;
 mod stencil;
 mod table;
 mod tile;

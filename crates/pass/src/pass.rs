@@ -36,7 +36,7 @@ pub struct Pass {
     spare: Vec<Tile>,
     /// The tile of a step that has stopped, because a stored tile was not at hand or a program paused.
     unfinished: Option<Tile>,
-    /// Whether a program has used up the caller's turn on a core.
+    /// Whether a program or a stencil has used up the caller's turn on a core.
     is_paused: bool,
     finished: Vec<FinishedScan>,
 }
@@ -235,7 +235,8 @@ impl Pass {
         let maker = makers.get_mut(&step.operator).expect("the operator is in the pass");
         let made = maker.make(operator, &step.position, &inputs, output.as_mut(), tables)?;
         let Poll::Ready(finished) = made else {
-            (self.unfinished, self.is_paused) = (output, maker.runner().is_some());
+            (self.unfinished, self.is_paused) =
+                (output, matches!(maker, TileMaker::Run(_) | TileMaker::Stencil(_)));
             return Poll::Pending;
         };
         self.finished.extend(finished);

@@ -5,7 +5,7 @@
 //! takes. A scan holds least if it goes lane by lane, and a stencil if it goes plane by plane. So a
 //! few orders are tried, and the one that holds least is taken.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use halocline_core::{Action, Formula, LineKind, Lines, Region, Scan, TILE_CELLS, Tiling};
 
@@ -17,6 +17,8 @@ const LANE_BYTES: u64 = 48;
 /// One operator's part of the brick.
 pub struct Extent {
     pub tiling: Tiling,
+    /// For a stencil, the [sheets](crate::sheets) that its tiles are cut from.
+    pub sheets: Option<Tiling>,
     /// For a scan, how many tiles of each lane a checkpoint stands for.
     pub skipped: u64,
     /// Whether it is a scan whose every lane must reach its end.
@@ -136,7 +138,8 @@ impl Work<'_> {
         let made = self.extents.iter().map(|(&operator, Extent { tiling, .. })| {
             (operator, (tiling.positions(), vec![None; tiling.positions().cells() as usize]))
         });
-        let mut puller = Puller { work: self, made: made.collect(), steps: Vec::new() };
+        let mut puller =
+            Puller { work: self, made: made.collect(), sheets: BTreeSet::new(), steps: Vec::new() };
         let tiling = &self.extents[&self.delivered[0]].tiling;
         let touched: Vec<_> = self.boxes.iter().map(|cells| tiling.touching(cells)).collect();
         let hull = touched.iter().cloned().reduce(|a, b| a.hull(&b));
@@ -165,9 +168,11 @@ impl Work<'_> {
         let (mut held, mut peak) = (0, 0);
         // For each step so far, the readers that are still to come and the size of its tile.
         let mut tiles: Vec<(u32, u64)> = Vec::with_capacity(steps.len());
+        // For each sheet so far, the cells that are still to be taken.
+        let mut untaken = BTreeMap::new();
         for step in steps {
             let operator = &self.formula.operators[step.operator];
-            let Extent { tiling, skipped, .. } = &self.extents[&step.operator];
+            let Extent { tiling, skipped, sheets, .. } = &self.extents[&step.operator];
             let tile = tiling.tile(&step.position);
             let bytes = u64::from(step.uses > 0) * tile.cells() * operator.dtype.size() as u64;
             let mut ended = 0;
@@ -176,6 +181,14 @@ impl Work<'_> {
                 let place = place_in_lane(*scan, &positions, &step.position);
                 held += u64::from(place == *skipped) * lane * LANE_BYTES;
                 ended += u64::from(place + 1 == positions.len(scan.axis)) * lane * LANE_BYTES;
+            }
+            if let (Some(sheets), StepKind::Make) = (sheets, step.kind) {
+                let position = sheets.touching(&tile).start();
+                let (cells, size) = (sheets.tile(&position).cells(), operator.dtype.size() as u64);
+                let left = untaken.entry((step.operator, position)).or_insert(cells);
+                held += u64::from(*left == cells) * cells * size;
+                *left -= tile.cells();
+                ended += u64::from(*left == 0) * cells * size;
             }
             tiles.push((step.uses, bytes));
             held += bytes;
@@ -206,6 +219,8 @@ struct Puller<'a> {
     work: &'a Work<'a>,
     /// For each operator, its positions, and the step that makes the tile at each.
     made: BTreeMap<usize, (Region, Vec<Option<usize>>)>,
+    /// The sheets that have been made, by operator and position.
+    sheets: BTreeSet<(usize, Vec<u64>)>,
     steps: Vec<Step>,
 }
 
@@ -261,10 +276,16 @@ impl Puller<'_> {
             }
             Action::Stencil(stencil) => {
                 let (input, source) = (this.inputs[0], &extents[&this.inputs[0]].tiling);
-                let window =
-                    stencil.window(&this.domain, &extents[&operator].tiling.tile(position));
-                let mut inputs = Vec::new();
-                for (part, offset) in &window.parts {
+                let mut cells = extents[&operator].tiling.tile(position);
+                let mut is_first = true;
+                // The first of a sheet's tiles reads for them all.
+                if let Some(sheets) = &extents[&operator].sheets {
+                    let position = sheets.touching(&cells).start();
+                    cells = sheets.tile(&position);
+                    is_first = self.sheets.insert((operator, position));
+                }
+                let (window, mut inputs) = (stencil.window(&this.domain, &cells), Vec::new());
+                for (part, offset) in window.parts.iter().filter(|_| is_first) {
                     let own = part.intersect(&source.region);
                     for position in own.iter().flat_map(|own| source.touching(own).points()) {
                         if stencil.touches(&source.tile(&position).plus(offset), &window.inner) {

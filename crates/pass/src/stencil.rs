@@ -1,11 +1,13 @@
 //! A stencil's way through a brick: each tile is computed from the tiles and halos around it.
 
-use std::task::Poll;
+use std::{collections::BTreeMap, task::Poll};
 
-use halocline_core::{DType, Operator, Region, Result, Stencil, StencilKind, Tiling, Window};
+use halocline_core::{
+    DType, Operator, Region, Result, Stencil, StencilKind, Tiling, Window, copy_cells,
+};
 use halocline_kernels::Scratch;
 
-use crate::{Buffer, Tile, run::Runner};
+use crate::{Buffer, OnPause, Tile, run::Runner, sheets::slices};
 
 /// Cells of another brick that a stencil's windows reach.
 pub struct Halo {
@@ -76,20 +78,74 @@ pub struct Windows {
     scratch: Scratch,
     /// If the stencil is a user's program.
     pub runner: Option<Runner>,
+    /// If it is made in sheets, with what is told of each slice.
+    sheets: Option<(Tiling, OnPause)>,
+    /// The sheets of which some tiles have yet to be taken, by position.
+    open: BTreeMap<Vec<u64>, Sheet>,
+}
+
+#[derive(Default)]
+struct Sheet {
+    /// Those that have been made.
+    slices: Vec<Tile>,
+    cells_taken: u64,
 }
 
 impl Windows {
     pub fn new(stencil: Stencil, input: DType, halos: Vec<Halo>, runner: Option<Runner>) -> Self {
-        Self { stencil, input, halos, spare: Vec::new(), scratch: Scratch::default(), runner }
+        let (spare, scratch, open) = Default::default();
+        Self { stencil, input, halos, spare, scratch, runner, sheets: None, open }
     }
 
+    pub fn in_sheets(self, sheets: Option<Tiling>, on_pause: &OnPause) -> Self {
+        Self { sheets: sheets.map(|sheets| (sheets, on_pause.clone())), ..self }
+    }
+
+    /// It is `Pending` after a program's pause, and after each slice of a sheet but the last.
     pub fn make(
         &mut self,
         operator: &Operator,
         inputs: &[&Tile],
         output: &mut Tile,
     ) -> Poll<Result<()>> {
-        let Self { stencil, input, halos, spare, scratch, runner } = self;
+        let Some((sheets, on_pause)) = self.sheets.clone() else {
+            return self.compute(operator, inputs, output);
+        };
+        let position = sheets.touching(&output.region).start();
+        let slices = slices(&self.stencil, &sheets.tile(&position));
+        let (all, mut sheet) =
+            (slices.positions(), self.open.remove(&position).unwrap_or_default());
+        if (sheet.slices.len() as u64) < all.cells() {
+            let mut slice = Tile::default();
+            slice.reset(slices.tile(&all.point(sheet.slices.len() as u64)), operator.dtype);
+            let is_made = self.compute(operator, inputs, &mut slice)?.is_ready();
+            assert!(is_made, "only a program pauses");
+            sheet.slices.push(slice);
+            on_pause();
+        }
+        let is_whole = sheet.slices.len() as u64 == all.cells();
+        if is_whole {
+            for Tile { region, cells, .. } in &sheet.slices {
+                let size = operator.dtype.size();
+                copy_cells((region, cells), (&output.region, &mut output.cells), size);
+            }
+            output.packings.clone_from(&sheet.slices[0].packings);
+            sheet.cells_taken += output.region.cells();
+        }
+        if sheet.cells_taken < slices.region.cells() {
+            self.open.insert(position, sheet);
+        }
+        if is_whole { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    /// Fills a box, given the tiles that its window reaches.
+    fn compute(
+        &mut self,
+        operator: &Operator,
+        inputs: &[&Tile],
+        output: &mut Tile,
+    ) -> Poll<Result<()>> {
+        let Self { stencil, input, halos, spare, scratch, runner, .. } = self;
         if let Some(runner) = runner.as_mut().filter(|it| it.is_paused()) {
             return runner.make_from_windows(operator, output);
         }

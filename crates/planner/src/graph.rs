@@ -57,6 +57,18 @@ impl Graph {
         matches!(self.operators[id].action, Action::Map(_)) && !self.endings.contains(&id)
     }
 
+    /// Adds an operator that takes the place of another, on any grid.
+    pub fn push_copy(&mut self, of: Id, grid: Grid, operator: Operator) -> Id {
+        let id = self.operators.len();
+        if self.endings.contains(&of) {
+            self.endings.insert(id);
+        }
+        self.operators.push(operator);
+        self.grids.push(grid);
+        self.steps.push(self.steps[of]);
+        id
+    }
+
     /// An operator, and all that it is made from through such functions.
     pub fn elementwise_below(&self, top: Id) -> BTreeSet<Id> {
         let (mut below, mut next) = (BTreeSet::new(), vec![top]);

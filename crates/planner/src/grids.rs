@@ -67,15 +67,18 @@ impl Graph {
 
     /// The same, for a grid that is cut in a given way.
     pub fn add_cuts(&mut self, from: usize, cuts: Vec<Cut>, cells: &Region, time: usize) -> usize {
-        let layout = Layout::of_cuts(cuts, cells, time, self.layout(from).shard_count());
-        self.sites.push(Site { home: self.sites[from].home, layout });
-        self.sites.len() - 1
+        self.add_layout(from, Layout::of_cuts(cuts, cells, time, self.layout(from).shard_count()))
     }
 
     /// The same, for one with as many bricks as `from`. Each is in the shard of its counterpart.
     pub fn add_alike(&mut self, from: usize, cuts: Vec<Cut>) -> usize {
         let mut layout = self.layout(from).clone();
         layout.cuts = cuts;
+        self.add_layout(from, layout)
+    }
+
+    /// The same, for one with any layout that has as many shards.
+    pub fn add_layout(&mut self, from: usize, layout: Layout) -> usize {
         self.sites.push(Site { home: self.sites[from].home, layout });
         self.sites.len() - 1
     }

@@ -121,7 +121,8 @@ impl Arrays {
         match (&stage.op, &submission.input) {
             (Op::Formula(formula), _) => {
                 reads = formula.reads();
-                tables.extend(formula.tables().into_iter().map(|it| (it, self.0[&it].clone())));
+                let fetched = formula.tables().into_iter().chain(formula.read_for_margins(&layout));
+                tables.extend(fetched.map(|it| (it, self.0[&it].clone())));
                 placements.extend(reads.iter().map(|&array| self.placement(array)));
                 placements.push(self.placement(Stored::Source(formula.grid)));
                 let grid = &self.0[&Stored::Source(formula.grid)];

@@ -98,6 +98,8 @@ pub fn of_stage(
 ) -> Vec<StripePlan> {
     let (members, copies) = (local.catalog.members(), local.catalog.copies());
     let (fit, nodes) = (fit_nodes(local, spec), fit_workers(local, spec));
+    // A stage that gathers all its cells has no shards of a source to be weighed by.
+    let cells = spec.reads.is_empty().then(|| spec.layout.cells_by_shard(&spec.stage.output));
     let candidate = |index| {
         let replicas = spec.placement.replica_set(index, copies);
         let mut nodes = Vec::from_iter(replicas.members().iter().map(|it| it.id));
@@ -105,7 +107,8 @@ pub fn of_stage(
         // Two voters of a striped source only borrow it, and would have nothing to relay.
         let most = nodes.iter().map(|&node| arrays.bytes_on(spec, index, node)).max();
         nodes.retain(|&node| Some(arrays.bytes_on(spec, index, node)) == most);
-        Candidate { index, bytes: arrays.bytes_read(spec, index).max(1), nodes }
+        let bytes = cells.as_ref().map_or_else(|| arrays.bytes_read(spec, index), |it| it[&index]);
+        Candidate { index, bytes: bytes.max(1), nodes }
     };
     let shards = spec.layout.shards(&spec.stage.output).into_iter();
     let shards = shards.filter(|&index| heirs.replicas(index).is_empty()).map(candidate);

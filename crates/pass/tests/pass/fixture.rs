@@ -5,8 +5,7 @@ use std::sync::{
     Arc,
     atomic::{AtomicU64, Ordering::Relaxed},
 };
-use std::task::Context;
-use std::task::Poll;
+use std::task::{Context, Poll, Waker};
 
 use halocline_core::{
     Action, DType, Formula, Layout, Missing, Operator, Reach, Region, Result, Scan, ScanKind,
@@ -117,6 +116,7 @@ impl Source {
                 delivered.push(tile.region.clone());
             });
             has_more = step.unwrap();
+            assert!(pass.poll_ready(&mut Context::from_waker(Waker::noop())).is_ready());
         }
         assert_eq!(pass.memory().tables, 0, "a pass frees its tables' tiles as it ends");
         let left_open = Arc::strong_count(&self.reads) - 1;

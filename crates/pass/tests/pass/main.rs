@@ -117,6 +117,23 @@ fn a_stencil_takes_the_cells_of_other_bricks_from_its_halos() {
 }
 
 #[test]
+fn many_passes_are_made_in_sheets_from_one_reading_of_each_tile() {
+    let mut source = Source::new(ONE_BRICK);
+    let cuts = &mut std::sync::Arc::make_mut(&mut source.layout).cuts;
+    (cuts[0].tile, cuts[1].tile, cuts[2].tile) = (256, 4, 8);
+    let all = &source.region;
+    for passes in [2, 15] {
+        let mut stencil = smooth();
+        stencil.reaches.iter_mut().for_each(|it| (it.before, it.after) = (passes, passes));
+        let chain = vec![(Action::Stencil(stencil), Input::Halos(Vec::new()))];
+        let outcome = source.run(all, chain, Goal::cells(all));
+        let steps = json!([{"op": "smooth", "dims": ["y", "x"], "passes": passes}]);
+        source.assert_matches(steps, &outcome, all);
+        assert_eq!(source.take_reads(), tiles(&source, all));
+    }
+}
+
+#[test]
 fn tiles_come_in_the_order_that_the_goal_asks_for_even_from_a_reverse_scan() {
     let source = Source::new(ONE_BRICK);
     let all = &source.region;

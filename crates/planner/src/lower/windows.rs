@@ -16,8 +16,9 @@ use crate::{
     value::Value,
 };
 
-/// Passes in one stencil. The cost of a wider halo grows with its square.
-const STENCIL_PASSES: u32 = 16;
+/// The most passes in one stencil are a quarter of a plane's side, within these bounds. More would
+/// spare an exchange, but compute too wide a margin.
+const STENCIL_PASSES: [u64; 2] = [16, 64];
 /// A tile counts as at least this long, when a stencil is weighed against a scan.
 const SHORT_TILE: u64 = 8;
 
@@ -78,8 +79,10 @@ impl Lowering<'_> {
                 "periodic dimension {dim:?} is not one of those smoothed, {dims:?}"
             );
         }
-        for done in (0..passes).step_by(STENCIL_PASSES as usize) {
-            let width = STENCIL_PASSES.min(passes - done).into();
+        let side = value.schema.region.len(axes[0]).min(value.schema.region.len(axes[1]));
+        let (passes, [least, most]) = (u64::from(passes), STENCIL_PASSES);
+        let count = passes.div_ceil((side / 4).clamp(least, most));
+        for width in (0..count).map(|nth| (passes + nth) / count) {
             let reaches =
                 axes.map(|axis| around(axis, width, wrapped.contains(&value.schema.dims[axis])));
             value = self.stencil(value, StencilKind::Smooth { center_weight }, &reaches)?;
@@ -105,8 +108,7 @@ impl Lowering<'_> {
         by: i64,
         fill: Option<&Operand>,
     ) -> Result<Value> {
-        let (axis, most) = (value.along(dim)?, limits::WINDOW);
-        ensure!(by.unsigned_abs() <= most, Invalid, "a shift is at most {most} cells, not {by}");
+        let axis = value.along(dim)?;
         let (fill, own) = (fill.map(|fill| self.argument(fill)).transpose()?, value.schema.dtype);
         let mut frame = value.frame(&mut self.graph);
         let (fill, dtype) = match fill {
@@ -276,7 +278,8 @@ fn missing_taps(step: &Weights) -> Result<MissingTaps> {
 /// How far a rolling window looks.
 pub(super) fn window_reach(value: &Value, along: &RollingWindow) -> Result<Reach> {
     let RollingWindow { ref dim, window, center, periodic } = *along;
-    let (axis, most) = (value.along(dim)?, limits::WINDOW);
+    let axis = value.along(dim)?;
+    let most = value.schema.region.len(axis).clamp(limits::WINDOW, limits::LONG_WINDOW);
     ensure!((1..=most).contains(&window), Invalid, "a window has 1 to {most} cells, not {window}");
     let after = if center { (window - 1) / 2 } else { 0 };
     Ok(Reach { axis, before: window - 1 - after, after, periodic })

@@ -104,9 +104,9 @@ fn each_cell(operator: &Operator) -> f64 {
         Action::Scan(_) | Action::Reduce(_) | Action::Lines(_) | Action::Blocks(_) => SCAN,
         Action::Stencil(stencil) => match &stencil.kind {
             StencilKind::Smooth { .. } => {
-                // Each tile computes its own margin, which soon outgrows it.
+                // Each sheet of tiles computes its own margin.
                 let passes = stencil.reaches[0].before as f64;
-                PASS * passes * (passes / 4.0).max(1.0)
+                PASS * passes * (passes / 4.0).clamp(1.0, 2.0)
             }
             StencilKind::Rolling { .. } | StencilKind::Gradient { .. } | StencilKind::Fill => PASS,
             StencilKind::Interpolate { .. } => 2.0 * PASS,

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use halocline_core::{Action, Cut, Gather, Index, Layout, Operator, Region, Table};
+use halocline_core::{Action, Cut, Gather, Layout, Operator, Region};
 
 use super::{cut, traffic};
 use crate::{
@@ -66,9 +66,7 @@ pub fn fit(graph: &mut Graph, operators: &mut BTreeMap<Id, Operator>, stored: &m
             if let Some(Operator { action, .. }) = operators.get_mut(&source)
                 && let Action::Read(table) = *action
             {
-                let indices = (0..cells.rank()).map(|axis| Index::Along { axis, offset: 0 });
-                let (table, indices) = (Table::Stored(table), indices.collect());
-                *action = Action::Gather(Gather { table, indices });
+                *action = Action::Gather(Gather::in_place(table, cells.rank()));
                 // Each total and boundary would otherwise fetch its cells again.
                 if let (true, Err(at)) = (has_exchanges, stored.binary_search(&source)) {
                     stored.insert(at, source);

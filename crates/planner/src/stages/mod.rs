@@ -5,6 +5,8 @@ mod cost;
 mod cut;
 mod explain;
 mod fit;
+mod recut;
+mod shape;
 mod stack;
 mod traffic;
 
@@ -30,12 +32,15 @@ pub fn write(
     sources: &[Source],
     copies: u32,
 ) -> Result<(Vec<Formula>, Vec<Vec<usize>>)> {
-    let (mut operators, region) = (needed(&graph, result), &result.schema.region);
+    let region = &result.schema.region;
+    let (result, must_store) = recut::recut(&mut graph, result.operator, region, copies);
+    let mut operators = needed(&graph, result, region);
     check_heavy(operators.values().filter(|it| !matches!(it.action, Action::Map(_))).count())?;
     for (&id, operator) in &operators {
         traffic::check_halo(operator, &graph, graph.layout_of(id))?;
     }
-    let model = cost::Model::new(&graph, &operators, copies);
+    let mut model = cost::Model::new(&graph, &operators, copies);
+    must_store.into_iter().for_each(|id| model.0[id].must_store = true);
     let mut stored = cut::choose(&model, &operators);
     fit::fit(&mut graph, &mut operators, &mut stored);
     let grid = |id: Id| graph.grids[id].expect("it has met a stored array");
@@ -128,9 +133,9 @@ fn read(stage: usize, root: &Operator) -> Operator {
     Operator { action, inputs: Vec::new(), dtype: root.dtype, domain: cells.clone(), wanted: cells }
 }
 
-/// The operators that a value depends on, each with the cells that are wanted of it.
-fn needed(graph: &Graph, result: &Value) -> BTreeMap<Id, Operator> {
-    let mut wants = BTreeMap::from([(result.operator, result.schema.region.clone())]);
+/// The operators that some cells of one depend on, each with the cells that are wanted of it.
+fn needed(graph: &Graph, result: Id, cells: &Region) -> BTreeMap<Id, Operator> {
+    let mut wants = BTreeMap::from([(result, cells.clone())]);
     let mut operators = BTreeMap::new();
     while let Some((id, wanted)) = wants.pop_last() {
         let mut operator = graph.operators[id].clone();

@@ -17,6 +17,8 @@ use super::traffic;
 const AXES: usize = 2;
 /// What a boundary costs, for each unit that its layers' own cells do: it reads and sends as well.
 const RIM: f64 = 1.5;
+/// The most cells of a rolling window that is a layer.
+const SHORT_WINDOW: u64 = 32;
 
 /// Replaces some operators with stacks. `steps` has each operator's step, and then those of any
 /// layers.
@@ -58,8 +60,8 @@ fn tallest(
     let (mut stencils, mut most) = (0, 1);
     while let Some(id) = open.pop_last() {
         let mut users = (id..operators.len()).filter(|&user| operators[user].inputs.contains(&id));
-        if action(&operators[id]).is_none() || !(id == top || users.all(|it| members.contains(&it)))
-        {
+        let may_join = action(&operators[id]).is_some() && !(id == top && chooses(&operators[id]));
+        if !may_join || !(id == top || users.all(|it| members.contains(&it))) {
             break;
         }
         members.insert(0, id);
@@ -73,14 +75,18 @@ fn tallest(
     best
 }
 
-/// What an operator would do as a layer, unless it can fail, counts on whole tiles or passes on
-/// packings.
+/// Whether it only chooses among its inputs' values. It then passes on their packings, as no stack does.
+fn chooses(operator: &Operator) -> bool {
+    matches!(&operator.action, Action::Map(it) if matches!(it.function, Function::Where | Function::FillNa))
+}
+
+/// What an operator would do as a layer, unless it can fail or counts on whole tiles.
 fn action(operator: &Operator) -> Option<LayerAction> {
     use {Function::*, StencilKind::*};
     match &operator.action {
         Action::Map(map) => match map.function {
             Cast(DType::Float32 | DType::Float64) => Some(LayerAction::Map(map.clone())),
-            Cast(_) | Unrounded | Where | FillNa => None,
+            Cast(_) | Unrounded => None,
             _ => Some(LayerAction::Map(map.clone())),
         },
         Action::Stencil(
@@ -89,6 +95,11 @@ fn action(operator: &Operator) -> Option<LayerAction> {
                 ..
             },
         ) => Some(LayerAction::Stencil(it.clone())),
+        Action::Stencil(it @ Stencil { kind: Rolling { .. }, reaches })
+            if reaches[0].before + reaches[0].after < SHORT_WINDOW =>
+        {
+            Some(LayerAction::Stencil(it.clone()))
+        }
         _ => None,
     }
 }

@@ -29,6 +29,15 @@ fn halo_cells(reaches: &[Reach], reads: &Region, cuts: &[Cut]) -> u64 {
     Region::of_shape(&outer).cells() - inner.cells()
 }
 
+/// The same for any stencil. A shift takes no more cells than it makes.
+fn taken_cells(stencil: &Stencil, reads: &Region, cuts: &[Cut]) -> u64 {
+    let halo = halo_cells(&stencil.reaches, reads, cuts);
+    match stencil.kind {
+        StencilKind::Shift { .. } => halo.min(brick(cuts, reads).cells()),
+        _ => halo,
+    }
+}
+
 /// Whether a stencil of floats sends little: no more than a few scans do, or a small part of a brick.
 pub fn has_thin_halo(reach: Reach, reads: &Region, layout: &Layout) -> bool {
     let (halo, brick) = (halo_cells(&[reach], reads, &layout.cuts), brick(&layout.cuts, reads));
@@ -70,7 +79,7 @@ fn unrolled_bytes(stencil: &Stencil, reads: &Region, layout: &Layout) -> u64 {
 pub fn check_halo(operator: &Operator, graph: &Graph, layout: &Layout) -> Result<()> {
     let Action::Stencil(stencil) = &operator.action else { return Ok(()) };
     let size = graph.operators[operator.inputs[0]].dtype.size() as u64;
-    let bytes = halo_cells(&stencil.reaches, &operator.reads(), &layout.cuts).saturating_mul(size);
+    let bytes = taken_cells(stencil, &operator.reads(), &layout.cuts).saturating_mul(size);
     let bytes = bytes.max(unrolled_bytes(stencil, &operator.reads(), layout));
     ensure!(
         bytes <= limits::HALO_BYTES,
@@ -87,9 +96,7 @@ pub fn check_halo(operator: &Operator, graph: &Graph, layout: &Layout) -> Result
 pub fn held_bytes(operator: &Operator, cuts: &[Cut]) -> u64 {
     let (reads, size) = (operator.reads(), operator.dtype.size() as u64);
     match operator.action {
-        Action::Stencil(ref stencil) => {
-            halo_cells(&stencil.reaches, &reads, cuts).saturating_mul(size)
-        }
+        Action::Stencil(ref stencil) => taken_cells(stencil, &reads, cuts).saturating_mul(size),
         Action::Scan(Scan { kind, axis, .. }) if cuts[axis].bricks(&reads.0[axis]).count() > 1 => {
             let size = match kind {
                 ScanKind::Sum { .. } => TOTAL_BYTES as u64,
@@ -145,6 +152,8 @@ pub fn bytes_sent(operator: &Operator, input: usize, layout: &Layout) -> f64 {
                 1.0 + (edges as f64 * (before + after).min(len) as f64) / len as f64
             };
             let margin = stencil.reaches.iter().map(wider).product::<f64>() - 1.0;
+            let is_shift = matches!(stencil.kind, StencilKind::Shift { .. });
+            let margin = if is_shift { margin.min(1.0) } else { margin };
             margin * reads.cells() as f64 * input as f64
         }
         Action::Gather(gather) if matches!(gather.table, Table::Stored(_)) => {

@@ -127,7 +127,7 @@ fn check(Calculation { formulas, output, labels, .. }: &Calculation, sources: &[
 fn check_plain(calculation: &Calculation, sources: &[Source]) {
     check(calculation, sources);
     let (_, earlier) = calculation.formulas.split_last().unwrap();
-    for Formula { operators, .. } in earlier {
+    for (stage, Formula { operators, .. }) in earlier.iter().enumerate() {
         let function = |place: usize| match &operators[place].action {
             Action::Map(map) => Some(map.function),
             _ => None,
@@ -141,7 +141,13 @@ fn check_plain(calculation: &Calculation, sources: &[Source]) {
             }
             _ => false,
         };
-        assert!(root.exchanges() || is_ending, "an elementwise step is stored");
+        // What a thick stencil takes may be copied first, so that it can fetch whole tiles.
+        let has_moved = calculation.formulas[stage..].iter().any(|it| it.layout.is_some());
+        let is_copy = has_moved && matches!(root.action, Action::Gather(_));
+        assert!(
+            root.exchanges() || is_ending || is_copy,
+            "an elementwise step is stored: {root:?}"
+        );
     }
 }
 

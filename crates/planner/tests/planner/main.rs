@@ -4,6 +4,7 @@ mod drawn;
 mod fits;
 mod grids;
 mod labels;
+mod recuts;
 mod refusals;
 mod stages;
 

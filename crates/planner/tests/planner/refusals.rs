@@ -99,16 +99,11 @@ fn limits_are_named() {
         &sea(),
         [
             (json!(vec![json!({"op": "abs"}); limits::STEPS + 1]), "at most 4096 steps"),
-            (json!(vec![smooth(limits::PASSES); 17]), "1024 operations"),
+            (json!(vec![smooth(limits::PASSES); 65]), "1024 operations"),
             (json!({"op": "diff", "dim": "time", "n": 3000}), "1024 operations"),
             (smooth(limits::PASSES + 1), "1 to 1024"),
             (json!([half, half]), "64 MiB; store the largest with `put`"),
             (rolling(u64::MAX), "1 to 16384"),
-            (
-                json!({"op": "rolling", "dim": "lon", "window": 1400, "fold": "max"}),
-                "limit of 256 MiB",
-            ),
-            (json!({"op": "shift", "dim": "time", "by": i64::MIN}), "at most 16384"),
             (stencil(33), "at most 1024 weights"),
             (stencil(u64::MAX), "at most 1024 weights"),
         ],

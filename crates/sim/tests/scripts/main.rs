@@ -10,6 +10,7 @@ mod imports;
 mod layouts;
 mod links;
 mod lost_cells;
+mod margins;
 mod messages;
 mod miscalculation;
 mod moves;

@@ -28,7 +28,7 @@ fn usual_cluster() -> Cluster {
 }
 
 /// Cells that hardly compress, with a few gaps.
-fn noise(rng: &mut Rng, shape: &[u64], chunks: &[u64]) -> Array {
+pub fn noise(rng: &mut Rng, shape: &[u64], chunks: &[u64]) -> Array {
     let dims: &[_] = if shape.len() == 3 { &["time", "y", "x"] } else { &["time", "z", "y", "x"] };
     let cell = |_| if rng.u8(..16) == 0 { f64::NAN } else { rng.f64() - 0.5 }.to_le_bytes();
     let cells = (0..shape.iter().product::<u64>()).flat_map(cell).collect();

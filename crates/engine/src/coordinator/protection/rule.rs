@@ -3,7 +3,7 @@
 //! Parity writes half as much. But its keepers lack much of the source, so that is sent to them,
 //! and all of the output is sent twice whenever a later job reads it.
 
-use halocline_core::{Action, Formula, Layout, ScanKind};
+use halocline_core::{Action, Formula, Gather, Layout, ScanKind, Table};
 
 use super::{Choice, Feed};
 use crate::{
@@ -26,6 +26,8 @@ const LATER_OPERATORS: f64 = 2.0;
 pub struct Demand {
     /// One stored copy of what it reads.
     pub source: u64,
+    /// Whether its voters fetch that, whichever nodes they are.
+    is_fetched: bool,
     /// One copy of its output, if that compresses as the source does.
     output: u64,
     /// The cells of all its operators, for one vote.
@@ -75,16 +77,26 @@ impl Demand {
             let cells = operator.wanted.cells() as f64;
             let bytes = cells * operator.dtype.size() as f64;
             computed += bytes;
-            if let Action::Read(array) = operator.action {
-                plain += bytes;
-                stored += cells * arrays.bytes_a_cell(array);
-            }
+            let array = match &operator.action {
+                Action::Read(array) => array,
+                // The same cells, in other bricks.
+                Action::Gather(gather @ Gather { table: Table::Stored(array), .. })
+                    if formula.layout.is_some()
+                        && gather.project(&operator.wanted) == operator.wanted =>
+                {
+                    array
+                }
+                _ => continue,
+            };
+            plain += bytes;
+            stored += cells * arrays.bytes_a_cell(*array);
         }
         let output = spec.stage.output.cells() as f64 * spec.stage.dtype.size() as f64;
         let nodes = spec.placement.nodes().len().max(1);
         let each = |bytes: f64| bytes as u64 / nodes as u64;
         Self {
             source: each(stored),
+            is_fetched: spec.reads.is_empty(),
             output: each(output * stored / f64::max(plain, 1.0)),
             computed: each(computed),
             cells: each(output),
@@ -127,14 +139,17 @@ impl Demand {
     pub fn with_parity(&self, rates: Rates) -> (f64, Feed) {
         let work = self.writing(stripes::copies_written(self.nodes), rates);
         let [held, own] = [VOTERS - 1.0, self.lacked].map(|sent| work.seconds(sent, rates));
-        if own < held { (own, Feed::OwnDisks) } else { (held, Feed::Holders) }
+        if own < held && !self.is_fetched { (own, Feed::OwnDisks) } else { (held, Feed::Holders) }
     }
 
     pub fn choose(&self, rates: Rates) -> Choice {
         let (source, computed) = (self.output as f64, LATER_OPERATORS * self.cells as f64);
         let reading = Work { source, is_cached: false, written: 0.0, computed };
-        let with_copies =
-            self.writing(VOTERS, rates).seconds_on_copies(rates) + reading.seconds_on_copies(rates);
+        let making = match self.writing(VOTERS, rates) {
+            work if self.is_fetched => work.seconds(VOTERS - 1.0, rates),
+            work => work.seconds_on_copies(rates),
+        };
+        let with_copies = making + reading.seconds_on_copies(rates);
         let (with_parity, feed) = self.with_parity(rates);
         let ([link, disk], cores) =
             ([rates.link, rates.disk].map(|it| it as f64 / 1e6), rates.cores);
@@ -153,7 +168,7 @@ fn is_flat(formula: &Formula) -> bool {
     let mut varies = Vec::new();
     for operator in &formula.operators {
         varies.push(match &operator.action {
-            Action::Read(_) => true,
+            Action::Read(_) | Action::Gather(Gather { table: Table::Stored(_), .. }) => true,
             Action::Scan(scan) if matches!(scan.kind, ScanKind::Max | ScanKind::Min) => false,
             _ => operator.inputs.iter().any(|&input| varies[input]),
         });
@@ -180,6 +195,7 @@ mod tests {
     const GB: u64 = 1_000_000_000;
     const SCAN: Demand = Demand {
         source: GB,
+        is_fetched: false,
         output: GB,
         computed: 4 * GB,
         cells: 2 * GB,

@@ -130,6 +130,17 @@ impl Context {
         self.local.settings.sharing.covers(priority).then(voters)
     }
 
+    /// The same for the tables that a brick takes. Its voters may be those of a stripe.
+    pub fn takers(&self, brick: BrickId) -> Option<Voters> {
+        let (voters, me) = (self.voters(brick)?, self.local.me().id);
+        let ids = self.stripes.nodes_of(self.plan.layout().shard_of(brick));
+        if !ids.contains(&me) {
+            return Some(voters);
+        }
+        let nodes = self.routes.nodes().into_iter().filter(|node| ids.contains(&node.id));
+        Some(Voters::new(&self.supply, nodes.collect()))
+    }
+
     /// Does some work on a core, ahead of the run's own bricks because other nodes wait for it.
     pub async fn compute_for_exchange<T: Send + 'static>(
         &self,

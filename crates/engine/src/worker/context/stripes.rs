@@ -58,6 +58,12 @@ impl Stripes {
         Some(plan.nodes[plan.stripe.place_of(shard)?])
     }
 
+    /// A shard's holder and keepers, if it is in a stripe.
+    pub fn nodes_of(&self, shard: u32) -> Vec<NodeId> {
+        let keepers = self.of(shard).into_iter().flat_map(StripePlan::keepers);
+        keepers.copied().chain(self.holder(shard)).collect()
+    }
+
     /// How many shards are in stripes, in the whole cluster.
     pub fn members(&self) -> usize {
         self.plans.len()

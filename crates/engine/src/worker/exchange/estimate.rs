@@ -1,6 +1,6 @@
 //! About how much memory a brick's carries, halos, tables, totals and schedule will take.
 
-use halocline_core::{Action, BrickId, Operator};
+use halocline_core::{Action, BrickId, Operator, StencilKind};
 
 use super::{
     breadth::{Breadth, CARRY_CELL_BYTES},
@@ -37,7 +37,10 @@ pub fn input_bytes(
                 cells.cells() / cells.len(scan.axis) * partials * CARRY_CELL_BYTES + totals()?
             }
             Action::Stencil(stencil) => {
-                let margin = stencil.window(domain, &cells).outer.cells() - cells.cells();
+                let mut margin = stencil.window(domain, &cells).outer.cells() - cells.cells();
+                if matches!(stencil.kind, StencilKind::Shift { .. }) {
+                    margin = margin.min(cells.cells());
+                }
                 margin * plan.formula().input_of(operator).dtype.size() as u64
             }
             Action::Reduce(_) => cells.cells() * dtype.size() as u64 + totals()?,

@@ -27,6 +27,7 @@ mod held_totals;
 mod launch;
 mod local_carries;
 mod losses;
+mod margins;
 mod memo;
 mod overflow;
 mod partials;

@@ -2,7 +2,8 @@
 //!
 //! Halos are made from stored bricks, and never taken from a running pass, so any replica can give
 //! them. One replica makes a brick's whole boundary in one pass, and serves all its neighbours from that.
-//! Any band that lies on the brick's stored [rim](super::rims) is left to that.
+//! Any band that lies on the brick's stored [rim](super::rims) is left to that, and a halo of
+//! about whole tiles is made by its taker, as a [margin](super::margins).
 //!
 //! Cache keys are made from the fingerprints of halos, and not from their cells. So a rerun first asks
 //! for fingerprints alone, which cost no reading, and then for cells only at the times that have changed.
@@ -11,7 +12,7 @@ use std::sync::Arc;
 
 use futures::{
     FutureExt, TryFutureExt,
-    future::{BoxFuture, try_join_all},
+    future::{BoxFuture, try_join, try_join_all},
 };
 use halocline_core::{
     Action, BrickId, Counter, DType, Operator, Region, Result, Stencil, copy_cells, error,
@@ -73,12 +74,16 @@ impl<'a> StencilOperator<'a> {
         let is_cheap = plan.depth(self.operator) == 0
             && self.stencil.reaches.iter().all(|reach| reach.axis == plan.time_axis());
         let shard = plan.layout().shard_of(brick);
+        let has_own_margins = plan.formula().makes_own_margins(self.operator, plan.layout());
         let get = |(neighbour, region): (BrickId, Region)| async move {
             if is_cheap
                 && plan.layout().shard_of(neighbour) == shard
                 && let Ok(halo) = self.make_here(neighbour, region.clone(), times).await
             {
                 return Ok(halo);
+            }
+            if has_own_margins {
+                return self.margin(brick, (neighbour, region), times).await;
             }
             self.fetch(neighbour, region, times).await
         };
@@ -90,6 +95,9 @@ impl<'a> StencilOperator<'a> {
         let (plan, mut wanted) = (&self.exchange.plan, Vec::new());
         let window = self.stencil.window(&plan.operator(self.operator).domain, cells);
         for (part, offset) in &window.parts {
+            let Some(part) = &self.stencil.taken_from(part, offset, &window.inner) else {
+                continue;
+            };
             for neighbour in plan.layout().bricks(part).filter(|&neighbour| neighbour != brick) {
                 let share =
                     plan.layout().clip(neighbour, part).expect("the brick touches the part");
@@ -109,6 +117,32 @@ impl<'a> StencilOperator<'a> {
         let asking = ask_for_halo(self.exchange, self.operator, brick, region.clone(), times);
         let HaloReply { fingerprints, cells } = asking.await?;
         Ok(Halo { region, fingerprints, cells: cells.map(HaloCells::Encoded) })
+    }
+
+    /// Makes a halo from stored tiles, wherever they are. Only its fingerprints may be asked for.
+    fn margin(
+        &self,
+        taker: BrickId,
+        (brick, region): (BrickId, Region),
+        times: HaloTimes,
+    ) -> BoxFuture<'_, Result<Halo>> {
+        Box::pin(async move {
+            let plan = &self.exchange.plan;
+            let input = plan.operator(self.operator).inputs[0];
+            let is_read = |&it: &usize| matches!(plan.operator(it).action, Action::Read(_));
+            let outline = async {
+                match plan.formula().in_pass(&[input]).iter().any(is_read) {
+                    true => self.fetch(brick, region.clone(), HaloTimes::None).await,
+                    false => self.make_here(brick, region.clone(), HaloTimes::None).await,
+                }
+            };
+            let cells = async {
+                let Some(cells) = times.clip(&region, plan.time_axis()) else { return Ok(None) };
+                self.exchange.margin(input, &cells, taker).await.map(Some)
+            };
+            let (outline, cells) = try_join(outline, cells).await?;
+            Ok(Halo { cells: cells.map(HaloCells::Plain), ..outline })
+        })
     }
 
     /// Makes a halo from a brick that this node stores, for one window alone.

@@ -163,7 +163,7 @@ impl Tables {
         let replicas = replicas.choose(Choice::turn(local.platform.host.random()));
         let alone = Source::new(local, shard, &replicas, account)
             .striped(located.stripe_of(shard.index).is_some());
-        let voters = self.context.voters(taker).map(|it| it.placed_alike(&replicas));
+        let voters = self.context.takers(taker).map(|it| it.placed_alike(&replicas));
         let shared = alone.clone().shared_with(voters);
         let source =
             if held.is_some() { alone } else { shared.clone().among(sources.bricks_a_node) };
