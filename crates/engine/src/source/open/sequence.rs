@@ -56,7 +56,8 @@ struct Stretch {
     numbers: Vec<u64>,
     /// That of its cells.
     bytes: u64,
-    /// Its place among its brick's stretches, which picks its supplier.
+    /// Its place among its brick's stretches, which picks its supplier. It is counted from the first
+    /// tile's number, so that passes which each take one stretch of a brick draw on all its copies.
     turn: usize,
 }
 
@@ -105,7 +106,7 @@ impl Sequence {
                     stretch.bytes += bytes;
                 }
                 earlier => {
-                    let turn = earlier.map_or(0, |(stretch, _)| stretch.turn + 1);
+                    let turn = earlier.map_or(number as usize, |(stretch, _)| stretch.turn + 1);
                     latest.insert(brick, (unasked.len(), passed));
                     unasked.push_back(Stretch { brick, numbers: vec![number], bytes, turn });
                 }
