@@ -49,23 +49,25 @@ def _repeated(step: Callable[[Cells], Cells], times: int, cells: Cells) -> Cells
     return cells
 
 
-def _running_mean(cells: Cells, axis: int, window: int, after: int = 0) -> Cells:
+def _running_mean(cells: Cells, axes: tuple[int, ...], window: int, after: int = 0) -> Cells:
     """Of the values that there are."""
-    length = cells.shape[axis]
-    ends = np.arange(length) + after + 1
-    first, last = np.clip(ends - window, 0, length), np.clip(ends, 0, length)
 
     def sums(of: Cells) -> Cells:
-        totals = np.insert(np.nancumsum(of, axis, np.float64), 0, 0, axis)
-        return np.asarray(totals.take(last, axis) - totals.take(first, axis))
+        for axis in axes:
+            ends = np.arange(cells.shape[axis]) + after + 1
+            first, last = (np.clip(it, 0, cells.shape[axis]) for it in (ends - window, ends))
+            totals = np.insert(np.nancumsum(of, axis, np.float64), 0, 0, axis)
+            of = totals.take(last, axis) - totals.take(first, axis)
+        return of
 
-    with np.errstate(invalid="ignore"):
-        return np.asarray(sums(cells) / sums(~np.isnan(cells))).astype(np.float32)
+    with np.errstate(all="ignore"):
+        counts = sums(~np.isnan(cells))
+        return np.where(counts > 0, sums(cells) / counts, np.nan).astype(np.float32)
 
 
-def _rolling(dim: str, window: int, center: bool = False) -> Json:
+def _rolling(dim: str, window: int, fold: str, center: bool = False) -> Json:
     step = {"op": "rolling", "dim": dim, "window": window, "center": center}
-    return step | {"fold": "mean", "min_periods": 1}
+    return step | {"fold": fold, "min_periods": 1}
 
 
 STENCIL_JOBS: dict[str, Job] = {
@@ -74,11 +76,23 @@ STENCIL_JOBS: dict[str, Job] = {
 }
 STENCIL_JOBS |= {
     f"rolling{window}": StencilJob(
-        [_rolling("time", window)], partial(_running_mean, axis=0, window=window), ("time",)
+        [_rolling("time", window, "mean")],
+        partial(_running_mean, axes=(0,), window=window),
+        ("time",),
     )
     for window in (7, 31, 365, 3650, 10950)
 }
+BOX_SUMS = [_rolling(dim, 11, "sum", center=True) for dim in ("lat", "lon")]
+#: The sums and counts that Python's `rolling(lat=11, lon=11).mean()` divides.
 STENCIL_JOBS["box11"] = StencilJob(
-    [_rolling("lat", 11, center=True), _rolling("lon", 11, center=True)],
-    lambda cells: _running_mean(_running_mean(cells, 2, 11, after=5), 3, 11, after=5),
+    [
+        {"op": "astype", "dtype": "float64"},
+        {"op": "notnull"},
+        *BOX_SUMS,
+        {"op": "recall", "step": 0},
+        *BOX_SUMS,
+        {"op": "divide", "other": {"step": 3}},
+        {"op": "astype", "dtype": "float32"},
+    ],
+    partial(_running_mean, axes=(2, 3), window=11, after=5),
 )
