@@ -8,10 +8,12 @@
 from ._blocks import Parts, histogram
 from ._elementwise import hypot, where
 from ._explain import Explanation
-from ._functions.apply import apply_ufunc, recur
+from ._functions.apply import apply_ufunc
 from ._functions.neighbours import map_window
+from ._functions.recurrence import recur
 from ._lines import Fit, polyval
 from ._moving import concat
+from ._products import corr, cov, dot
 from ._reductions import GroupBy
 from ._regrid import Regridder
 from ._rolling import Cumulative, Rolling, RollingExp
@@ -74,6 +76,9 @@ __all__ = [
     "apply_ufunc",
     "concat",
     "connect",
+    "corr",
+    "cov",
+    "dot",
     "histogram",
     "hypot",
     "map_window",

@@ -17,9 +17,9 @@ BY_POSITION = {"apply_ufunc", "dot", "cov", "corr", "cross"}
 ON_THE_CLUSTER = {
     "apply_ufunc": "use halocline.apply_ufunc",
     "where": "use halocline.where",
-    "dot": "use (x * y).sum(dim)",
-    "cov": "average the product of the anomalies",
-    "corr": "average the product of the anomalies, and divide by each one's std",
+    "dot": "use halocline.dot",
+    "cov": "use halocline.cov",
+    "corr": "use halocline.corr",
 }
 
 

@@ -16,7 +16,6 @@ ELSEWHERE = "for the rest of xarray, use compute(), or to_xarray() on a stored a
 INSTEAD = {
     name: advice
     for names, advice in {
-        "dot": "use (x * y).sum(dim), or weighted(y).sum(dim)",
         "combine_first": "use fillna",
         "construct reduce": (
             "for any weighted sum of neighbours, use stencil, and to pool days, give window= to a "

@@ -44,6 +44,23 @@ class Lines(Builder):
         """The label of the first least value."""
         return self._then("idxmin", dim=one_name(dim, "idxmin"))
 
+    def sort(self, dim: str) -> Plan:
+        """Each line's values in rising order, then its missing cells. `dim` loses its labels."""
+        from ._functions import ordering  # noqa: PLC0415 - it imports plans.
+
+        plan, dim = self._itself, one_name(dim, "sort")
+        bare = plan.drop_vars([k for k, dims in plan._coord_dims.items() if dim in dims])
+        return ordering.along(ordering.sort, bare, dim)._then("keep_attrs", of=plan._step)
+
+    def rank(self, dim: str, *, pct: bool = False) -> Plan:
+        """Each value's place in its line, from 1. Equal values share the mean of their places.
+
+        With `pct`, it is divided by the number of values.
+        """
+        from ._functions import ordering  # noqa: PLC0415 - it imports plans.
+
+        return ordering.along(ordering.rank, self._itself, one_name(dim, "rank"), pct=bool(pct))
+
     def polyfit(self, dim: str, deg: int) -> Fit:
         """Fits a polynomial by least squares. As in xarray, times are nanoseconds from 1970."""
         return Fit(self._then("polyfit", dim=dim, deg=deg))

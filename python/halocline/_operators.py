@@ -5,7 +5,7 @@ from __future__ import annotations
 import sys
 from abc import ABC, abstractmethod
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Any, NoReturn, cast
+from typing import TYPE_CHECKING, Any, cast
 
 from ._builder import Operand, is_array_like
 from ._conversion import refusal_of, takes_by_position
@@ -31,13 +31,6 @@ def _operator(op: str, reflected: bool = False) -> Callable[[Operators, Operand]
     return apply
 
 
-def _refused(sign: str) -> Callable[[Operators, Operand], NoReturn]:
-    def refuse(self: Operators, other: Operand) -> NoReturn:
-        raise Invalid(f"{sign} does not run on the cluster; use it on compute() or to_xarray()")
-
-    return refuse
-
-
 class Operators(ABC):
     """Each gives a plan. The other side is a number, a small DataArray or a plan."""
 
@@ -52,7 +45,6 @@ class Operators(ABC):
     __and__, __rand__ = _operator("and"), _operator("and", True)
     __or__, __ror__ = _operator("or"), _operator("or", True)
     __xor__, __rxor__ = _operator("xor"), _operator("xor", True)
-    __matmul__ = __rmatmul__ = _refused("@")
     __lt__, __le__ = _operator("less"), _operator("less_equal")
     __gt__, __ge__ = _operator("greater"), _operator("greater_equal")
     __eq__: Callable[[Any, Any], Plan] = _operator("equal")  # type: ignore[assignment]

@@ -45,6 +45,13 @@ class Rolling(Familiar):
         """How many values each window has. It is missing if that is below `min_periods`."""
         return self._fold("count")
 
+    def median(self) -> Plan:
+        """The middle value of each window, which has at most 1,024 cells."""
+        from ._functions.ordering import rolling_median  # noqa: PLC0415 - it imports plans.
+
+        result = rolling_median(self._subject, self._axes, self._least())
+        return result._then("keep_attrs", of=self._subject._step)
+
     def var(self, ddof: int = 0) -> Plan:
         """The squared distances from each window's mean, over its count less `ddof`."""
         return self._variance("rolling_var", ddof)
@@ -64,11 +71,7 @@ class Rolling(Familiar):
     def _fold(self, fold: str) -> Plan:
         if len(self._axes) == 1:
             return self._along(self._subject, next(iter(self._axes)), fold, self._min_periods)
-        cells = math.prod(axis["window"] for axis in self._axes.values())
-        least = cells if self._min_periods is None else self._min_periods
-        if not 1 <= least <= cells:
-            raise Invalid(f"min_periods must be from 1 to the window's {cells} cells, not {least}")
-        is_sum = fold in ("sum", "mean")
+        least, is_sum = self._least(), fold in ("sum", "mean")
         result = self._subject.astype(float) if is_sum else self._subject
         count = self._subject.notnull()
         for done, dim in enumerate(self._axes):
@@ -81,6 +84,13 @@ class Rolling(Familiar):
             )
         result = _mean(self._subject, result, count) if fold == "mean" else result
         return narrowed(result.where(count >= least), self._subject.dtype)
+
+    def _least(self) -> int:
+        cells = math.prod(axis["window"] for axis in self._axes.values())
+        least = cells if self._min_periods is None else self._min_periods
+        if not 1 <= least <= cells:
+            raise Invalid(f"min_periods must be from 1 to the window's {cells} cells, not {least}")
+        return least
 
     def _along(self, plan: Plan, dim: str, fold: str, min_periods: int | None = 1) -> Plan:
         return plan._then("rolling", dim=dim, **self._axes[dim], min_periods=min_periods, fold=fold)

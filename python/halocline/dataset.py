@@ -125,7 +125,9 @@ class Dataset(Strict, Mapping[str, Plan]):
 
     def compute(self) -> xr.Dataset:
         """Runs each variable's plan, and returns the results in memory. See `Plan.compute`."""
-        return self._merged({name: it.compute() for name, it in self.items()}, True)
+        # Each job is kept until the last has ended, so that they share their common stages.
+        with ExitStack() as stack:
+            return self._merged({name: it._computed(stack) for name, it in self.items()}, True)
 
     load = compute
 

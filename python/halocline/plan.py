@@ -6,7 +6,7 @@ import math
 import os
 import re
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from functools import cached_property
 from typing import TYPE_CHECKING, Any, Concatenate, Literal, ParamSpec, TypeVar, overload
 
@@ -27,6 +27,7 @@ from ._lines import Lines
 from ._moving import Moving
 from ._naming import Naming
 from ._patience import briefly
+from ._products import Products
 from ._reductions import Dims, GroupBy, Reductions, listed
 from ._saving import check_versions, replace_file
 from ._scans import Scans
@@ -50,7 +51,9 @@ DATE_PARTS = ("year", "season", "quarter", "month", "dayofyear", "day", "hour")
 OTHER_PARTS = ("dayofweek", "weekday", "days_in_month", "minute", "second")
 
 
-class Plan(Indexing, Moving, Lines, Naming, Elementwise, Scans, Windows, Integrals, Reductions):
+class Plan(
+    Indexing, Moving, Lines, Products, Naming, Elementwise, Scans, Windows, Integrals, Reductions
+):
     """A calculation on stored arrays. Nothing runs until `submit` or `compute`.
 
     Each method and operator returns a new plan. A plan that only selects can also be read at once.
@@ -234,13 +237,8 @@ class Plan(Indexing, Moving, Lines, Naming, Elementwise, Scans, Windows, Integra
 
     def compute(self) -> xr.DataArray:
         """Runs the plan, and returns a small result in memory. Nothing stays on the cluster."""
-        if not self._operation:
-            check_small(self.nbytes)
-            return self.to_xarray().load()
-        with self._readable() as stored:
-            result = stored._labelled().load()
-        result.name, result.encoding = self._source["name"], {}
-        return result
+        with ExitStack() as stack:
+            return self._computed(stack)
 
     load = compute
 
@@ -431,6 +429,15 @@ class Plan(Indexing, Moving, Lines, Naming, Elementwise, Scans, Windows, Integra
 
         request = _graph.request(self._step) | {"request_id": request_id(), **options}
         return Job(self._session, self._session.call("POST", route("jobs"), request))
+
+    def _computed(self, stack: ExitStack) -> xr.DataArray:
+        """Its result, which is purged when the stack closes."""
+        if not self._operation:
+            check_small(self.nbytes)
+            return self.to_xarray().load()
+        result = stack.enter_context(self._readable())._labelled().load()
+        result.name, result.encoding = self._source["name"], {}
+        return result
 
     @contextmanager
     def _readable(self) -> Iterator[Plan]:

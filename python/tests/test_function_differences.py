@@ -9,7 +9,6 @@ from scipy import interpolate, ndimage, signal, special, stats
 
 import halocline
 from functions import assert_as_in_python, run, series
-from halocline._functions.recurrence import along_lines
 from halocline._functions.translation import Call, Input, translate
 from halocline._native import library
 from needs import NEWEST
@@ -144,12 +143,6 @@ def test_a_whole_array_does_not_wrap_round_in_its_declared_type():
     program = json.dumps(translate(call).program)
     with pytest.raises(halocline.Invalid, match="300 does not fit in int8"):
         library().run_program(program, [], len(STEPS), [STEPS.tobytes()])
-
-
-def test_a_state_of_pythons_integers_does_not_wrap_round():
-    recur = along_lines(lambda count, cell: count + 100 if cell else cell, 1)
-    (found,) = run(lambda x: recur(0, x)[0], np.int8([[1, 1, 1, 0]]), outputs=[("n",)])
-    assert found.tolist() == [[100, 200, 300, 0]]
 
 
 def test_a_file_in_which_only_an_indent_changed_is_refused(tmp_path):

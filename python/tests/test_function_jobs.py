@@ -245,6 +245,49 @@ def test_a_recurrence_resumes_from_its_last_states(stored):
         halocline.recur(spell, temp, init=(0, temp), **options)
 
 
+def test_a_state_of_pythons_integers_does_not_wrap_round(client):
+    cells = client.put(fresh(), xr.DataArray(np.int8([1, 1, 1, 0]), dims="time"))
+    found = halocline.recur(lambda n, cell: n + 100 if cell else cell, cells, dim="time", init=0)
+    assert found.values.tolist() == [100, 200, 300, 0]
+    with pytest.raises(halocline.Invalid, match="int8, in which 300 does not fit"):
+        halocline.recur(lambda n, cell: n + cell, cells, dim="time", init=300)
+
+
+def test_a_rerun_of_a_recurrence_reads_little_more_than_the_appended_day(client):
+    rain = xr.DataArray(np.random.default_rng(1).random((4001, 6, 8)), dims=["time", "y", "x"])
+    client.put(name := fresh(), rain[:4000], chunks={"time": 1})
+    plan, output = halocline.recur(bucket, client.latest(name), 1.5, dim="time", init=0)[1], fresh()
+    (first := plan.submit(output)).result()
+    client.put(name, rain[4000:], append_dim="time")
+    found = (again := plan.submit(output)).result()
+    soil, due = np.zeros((6, 8)), []
+    for day in rain.values:
+        soil, runoff = np.vectorize(bucket, "dd")(soil, day, 1.5)
+        due.append(runoff)
+    np.testing.assert_array_equal(found.read(), due)
+    assert again.stats["chunks_computed"] <= first.stats["chunks_computed"] / 20
+    assert again.stats["totals_computed"] <= 1 < first.stats["totals_computed"]
+
+
+def summary(line):
+    peak = np.fmax.reduce(line)
+    return peak, -np.isnan(line).sum(), line - peak, peak > 21, np.float64(line[0]) / 3
+
+
+def test_one_run_gives_every_output_of_a_dataset(client, stored):
+    options = {**TIME, "output_core_dims": [[], [], ["time"], [], []], "vectorize": True}
+    plans, wanted = (
+        dict(zip("abcde", apply(summary, it, **options), strict=True))
+        for apply, it in ((halocline.apply_ufunc, stored[0]), (xr.apply_ufunc, TEMP))
+    )
+    found = halocline.Dataset(plans).store(fresh()).compute()
+    for own, due in wanted.items():
+        np.testing.assert_array_equal(found[own], due, strict=True)
+    xr.testing.assert_equal(halocline.Dataset(plans).compute(), found)
+    stages = (plans["a"].where(plans["d"]) + plans["b"]).explain()
+    assert str(stages).count(stored[0].name) == 1
+
+
 def test_a_window_gives_what_scipys_filter_gives(stored):
     def relief(cells, weight):
         return cells.max() - cells[0, 1] * weight, (cells > 1).sum()

@@ -70,12 +70,12 @@ def test_coordinates(sst: halocline.Array) -> None:
     assert "month" in sst.groupby("time.month").mean()._repr_html_()
     with pytest.raises(halocline.NotFound, match="time, lat, lon"):
         sst["depth"]
-    with pytest.raises(AttributeError, match="rank"):
-        sst.mean("time").rank  # noqa: B018
+    with pytest.raises(AttributeError, match="stack"):
+        sst.mean("time").stack  # noqa: B018
     with pytest.raises(AttributeError, match="fillna"):
         sst.combine_first(sst)
     with pytest.raises(AttributeError, match="to_xarray"):
-        sst.rolling(time=3).median()
+        sst.rolling(time=3).prod()
     assert (type(sst), sst.__class__) == (halocline.Array, halocline.Array)
     assert sst not in (None, ...)
 

@@ -5,12 +5,12 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blocks, DType, Gather, Layout, LineKind, Lines, Link, Map, Reduce, Region, Run, Scan, Stencil,
-    StencilKind, Table,
+    Blocks, Course, DType, Finer, Gather, Layout, LineKind, Lines, Link, Map, Product, Recur,
+    Reduce, Region, Run, Scan, Stencil, StencilKind, Table,
 };
 
 /// Operations on one grid. An operator's cells are in that grid's coordinates, unless they go into
-/// [`Blocks`]. So each brick of an operator is computed on the nodes that store that brick of the grid.
+/// [`Blocks`] or a [`Product`]. So each brick of an operator is computed on the nodes that store that brick of the grid.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Formula {
     /// The index of the job's source from which the stage takes its replicas, and usually its layout.
@@ -61,6 +61,31 @@ pub enum Action {
     Run(Run),
     /// Many functions of the same cell of each input, of which the last is the result.
     Chain(Arc<[Link]>),
+    /// Sums of the products of two inputs, which are finer than the grid.
+    Product(Product),
+    /// A user's program, as a step with states along an axis.
+    Recur(Recur),
+}
+
+impl Action {
+    /// Its way through an array, if each cell depends on all those before it.
+    pub fn course(&self) -> Option<Course> {
+        match *self {
+            Self::Scan(Scan { axis, reverse, .. }) => Some(Course { axis, reverse }),
+            Self::Recur(Recur { axis, .. }) => Some(Course { axis, reverse: false }),
+            _ => None,
+        }
+    }
+
+    /// Its blocks, if its inputs are finer than the grid.
+    pub fn finer(&self) -> Option<Finer<'_>> {
+        match self {
+            Self::Blocks(Blocks { windows, .. }) | Self::Product(Product { windows, .. }) => {
+                Some(Finer(windows))
+            }
+            _ => None,
+        }
+    }
 }
 
 /// An array on the replicas' disks.
@@ -134,12 +159,10 @@ impl Formula {
     }
 
     /// The operator whose blocks this one's cells go into, if they are finer than the grid.
-    pub fn blocks_above(&self, operator: usize) -> Option<(usize, &Blocks)> {
-        self.operators.iter().enumerate().find_map(|(place, above)| match &above.action {
-            Action::Blocks(blocks) if self.in_pass(&above.inputs).contains(&operator) => {
-                Some((place, blocks))
-            }
-            _ => None,
+    pub fn blocks_above(&self, operator: usize) -> Option<(usize, Finer<'_>)> {
+        self.operators.iter().enumerate().find_map(|(place, above)| {
+            let blocks = above.action.finer()?;
+            self.in_pass(&above.inputs).contains(&operator).then_some((place, blocks))
         })
     }
 
@@ -160,21 +183,25 @@ impl Operator {
             | Action::Map(_)
             | Action::Chain(_)
             | Action::Run(_) => self.wanted.clone(),
-            &Action::Scan(Scan { axis, reverse, .. }) => {
+            Action::Scan(_) | Action::Recur(_) => {
+                let Course { axis, reverse } = self.action.course().expect("it has one");
                 let (whole, wanted) = (&self.domain.0[axis], &self.wanted.0[axis]);
                 along(axis, if reverse { wanted.start..whole.end } else { whole.start..wanted.end })
             }
             Action::Stencil(stencil) => stencil.reads(&self.domain, &self.wanted),
             Action::Lines(lines) => lines.reads(&self.domain, &self.wanted),
-            Action::Blocks(blocks) => blocks.reads(&self.domain, &self.wanted),
+            Action::Blocks(Blocks { windows, .. }) | Action::Product(Product { windows, .. }) => {
+                Finer(windows).reads(&self.domain, &self.wanted)
+            }
             Action::Reduce(reduce) => along(reduce.axis, self.domain.0[reduce.axis].clone()),
         }
     }
 
-    /// The same, for one of its inputs. A program's inputs may have shorter lines than each other.
+    /// The same, for one of its inputs. Those of a program or a product differ in shape.
     pub fn reads_of(&self, input: &Self) -> Region {
         match &self.action {
             Action::Lines(lines) => lines.reads(&input.domain, &self.wanted),
+            Action::Product(product) => Finer(&product.windows).reads(&input.domain, &self.wanted),
             _ => self.reads(),
         }
     }
@@ -184,6 +211,7 @@ impl Operator {
         match &self.action {
             Action::Run(run) | Action::Lines(Lines { kind: LineKind::Run(run), .. }) => Some(run),
             Action::Stencil(Stencil { kind: StencilKind::Run { run, .. }, .. }) => Some(run),
+            Action::Recur(recur) => Some(&recur.run),
             _ => None,
         }
     }
@@ -195,6 +223,7 @@ impl Operator {
 
     /// Whether a brick of it needs something of other bricks of its input.
     pub fn exchanges(&self) -> bool {
-        matches!(self.action, Action::Scan(_) | Action::Stencil(_) | Action::Reduce(_))
+        self.action.course().is_some()
+            || matches!(self.action, Action::Stencil(_) | Action::Reduce(_))
     }
 }

@@ -382,7 +382,16 @@ impl Tiling {
 
     /// The most cells that one of its tiles can have.
     pub fn largest_tile(&self) -> u64 {
-        self.grid.iter().zip(self.region.shape()).map(|(&(_, len), cells)| len.min(cells)).product()
+        self.widest().cells()
+    }
+
+    /// A box that is as long as its tiles can be on each axis.
+    pub fn widest(&self) -> Region {
+        self.grid
+            .iter()
+            .zip(self.region.shape())
+            .map(|(&(_, len), cells)| 0..len.min(cells))
+            .collect()
     }
 
     /// The cells on one axis of the tiles at this position on it.

@@ -31,6 +31,7 @@ mod packing;
 pub mod panics;
 mod pieces;
 mod placement;
+mod product;
 mod program;
 mod protect;
 mod reduce;
@@ -48,7 +49,7 @@ mod stripe;
 mod tree;
 mod weight;
 
-pub use blocks::Blocks;
+pub use blocks::{Blocks, Finer};
 pub use canvas::Canvas;
 pub use counters::{Combine, Counter, Counters};
 pub use dtype::DType;
@@ -66,19 +67,20 @@ pub use map::{Function, Link, Map, Scalar};
 pub use packing::Packing;
 pub use pieces::in_pieces;
 pub use placement::Placement;
+pub use product::{Product, Role};
 pub use program::{Field, Op, Program, Stage};
 pub use protect::Protect;
 pub use reduce::{Fold, Gives, Joint, Reduce, ReduceKind, Statistic};
 pub use region::{Region, copy_cells};
 pub use replicas::{Choice, ReplicaSet};
 pub use rim::{Rim, RimSide};
-pub use run::{Ruler, Run};
-pub use scan::{Scan, ScanKind};
+pub use run::{Recur, Ruler, Run};
+pub use scan::{Course, Scan, ScanKind};
 pub use schema::{Schema, check_name, is_unnamed, unnamed};
 pub use stencil::{Compensation, Edge, Layer, LayerAction, Reach, Stencil, StencilKind, Variance};
 pub use step::{
-    Apply, BinKey, Bins, Coarsen, Indices, Interp, InterpMethod, Pad, PadMode, Polyfit, Quantile,
-    Regrid, RollingExp, RunProgram, Take, Transform, Weighted,
+    Apply, BinKey, Bins, Coarsen, Dot, Indices, Interp, InterpMethod, Pad, PadMode, Polyfit,
+    Quantile, Recurrence, Regrid, RollingExp, RunProgram, Take, Transform, Weighted,
 };
 pub use step::{
     Binary, Cells, IndexRange, Integral, Label, LabelRange, Literal, Lookup, Method, Missing,

@@ -9,13 +9,14 @@ use crate::{
 impl Operator {
     /// A hash of what it does, without the tables and groups that grow with an array.
     pub fn outline(&self) -> Digest {
-        if let Some(Run { key, sizes, output, .. }) = self.run() {
-            let program = Digest::by_names(&("Run", key, sizes, output));
+        if let Some(Run { key, sizes, outputs, .. }) = self.run() {
+            let program = Digest::by_names(&("Run", key, sizes, outputs));
             return match &self.action {
                 Action::Stencil(Stencil {
                     kind: StencilKind::Run { edges, axes, .. },
                     reaches,
                 }) => Digest::by_names(&(program, edges, axes, reaches)),
+                Action::Recur(recur) => Digest::by_names(&(program, recur.axis, recur.states)),
                 _ => program,
             };
         }
@@ -59,6 +60,8 @@ impl Action {
             | Self::Reduce(_)
             | Self::Lines(_)
             | Self::Blocks(_)
+            | Self::Product(_)
+            | Self::Recur(_)
             | Self::Run(_) => 1,
         }
     }

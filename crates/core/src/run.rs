@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Coord, CoordValues, DType, Digest};
 
-/// One output of a program, which takes the operator's inputs in their order.
+/// Some outputs of a program, which takes the operator's inputs in their order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Run {
     /// The program's JSON, which the planner has verified.
@@ -15,8 +15,10 @@ pub struct Run {
     pub key: Digest,
     /// The size of each of its core dimensions.
     pub sizes: Vec<u64>,
-    /// The place of the output among the program's.
-    pub output: usize,
+    /// The places of the outputs among the program's. Only whole lines may give several, which then
+    /// follow each other along the last axis. If their types differ, floats are held as float64, and
+    /// an operator of int64 has the bits of those.
+    pub outputs: Vec<usize>,
     /// The most lines that are run at once, and the memory that this takes.
     pub lanes: usize,
     /// See `lanes`.
@@ -25,6 +27,23 @@ pub struct Run {
     pub cost: u64,
     /// What names a line that fails. They are no part of a reuse key.
     pub rulers: Vec<Ruler>,
+}
+
+/// A program of cells that is a step along an axis. Its last inputs are its *states*, which take the
+/// values of its first outputs from the step before. The operator's own inputs give the first step's.
+///
+/// It is a scan whose whole axis counts as one chunk. So a brick has no carry, and its seed and its
+/// total are the states before and after it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Recur {
+    /// The step.
+    pub run: Run,
+    /// The axis.
+    pub axis: usize,
+    /// The number of states.
+    pub states: usize,
+    /// Their size, for one line.
+    pub state_bytes: u64,
 }
 
 /// The labels along one of the axes that a program's lines are spread over.

@@ -15,6 +15,15 @@ pub struct Scan {
     pub reverse: bool,
 }
 
+/// The way that a scan or a user's step with states goes through an array.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Course {
+    /// The axis.
+    pub axis: usize,
+    /// Whether it runs from the axis's end to its start.
+    pub reverse: bool,
+}
+
 /// What a scan accumulates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ScanKind {

@@ -8,7 +8,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Action, BrickId, Layout, Operator, Reduce, Region};
+use crate::{Action, BrickId, Layout, Operator, Reduce, Region, limits};
 
 /// An aligned run of `2^level` leaves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -76,13 +76,14 @@ impl<'a> Column<'a> {
         through: BrickId,
     ) -> Option<Self> {
         let (axis, reverse) = match &operator.action {
-            Action::Scan(scan) => (scan.axis, scan.reverse),
             Action::Reduce(reduce) => (reduce.axis, false),
-            _ => return None,
+            action => action.course().map(|it| (it.axis, it.reverse))?,
         };
         let (cut, position) = (&layout.cuts[axis], layout.position(through));
         let bricks = cut.bricks(&reads.0[axis]);
-        Some(Self { layout, axis, reverse, position, bricks, pieces: cut.pieces(), wanted: None })
+        let is_one_leaf = matches!(operator.action, Action::Recur(_));
+        let pieces = if is_one_leaf { limits::AXIS_CELLS } else { cut.pieces() };
+        Some(Self { layout, axis, reverse, position, bricks, pieces, wanted: None })
     }
 
     /// Leaves the subtrees that have no member of these groups out of [`children`](Self::children).

@@ -3,7 +3,7 @@
 use std::{mem::swap, ops::Range};
 
 use bytemuck::{Pod, cast_slice, cast_slice_mut};
-use halocline_core::{Blocks, DType, Fold, Missing, Region};
+use halocline_core::{Blocks, DType, Finer, Fold, Missing, Region};
 
 use crate::{
     buffer::Buffer,
@@ -35,7 +35,7 @@ struct Axis {
 impl BlockKernel {
     /// For an input of floats that fills `domain`.
     pub fn new(blocks: &Blocks, input: DType, domain: &Region) -> Self {
-        let shift = domain.minus(&blocks.makes(domain).start()).start();
+        let shift = domain.minus(&Finer(&blocks.windows).makes(domain).start()).start();
         let (values, counts) = Default::default();
         Self { blocks: blocks.clone(), input, shift, values, counts }
     }

@@ -12,6 +12,9 @@ pub(crate) trait Float: Pod + Add<Output = Self> + Into<f64> + Send + Sync {
     /// The nearest value of this type.
     fn round(value: f64) -> Self;
 
+    /// `self * factor + term`, rounded once.
+    fn mul_add(self, factor: Self, term: Self) -> Self;
+
     fn is_missing(self) -> bool;
 
     fn bits(self) -> u64;
@@ -33,6 +36,11 @@ macro_rules! float {
             #[inline(always)]
             fn round(value: f64) -> Self {
                 value as Self
+            }
+
+            #[inline(always)]
+            fn mul_add(self, factor: Self, term: Self) -> Self {
+                Self::mul_add(self, factor, term)
             }
 
             #[inline(always)]

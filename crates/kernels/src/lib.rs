@@ -8,7 +8,7 @@
 //! - A [`Reducer`] totals groups of cells along an axis, one [`Tally`] of tiles at a time.
 //! - [`map`] applies a function to single cells, and [`gather`] spreads a table over a grid.
 //! - A [`LineKernel`] gives quantiles, fits and the like of whole lines.
-//! - A [`BlockKernel`] totals small blocks of cells.
+//! - A [`BlockKernel`] totals small blocks of cells, and a [`ProductKernel`] multiplies matrices.
 //! - [`stencil`] computes a tile from the window around it.
 //! - A [`Generator`] makes synthetic ocean temperatures.
 //! - [`tile`] hashes, encodes and decodes the cells that are stored or sent.
@@ -20,6 +20,7 @@ mod gather;
 mod generate;
 mod lines;
 mod map;
+mod product;
 mod reduce;
 mod scan;
 pub mod simd;
@@ -34,6 +35,7 @@ pub use gather::{gather, gather_some};
 pub use generate::Generator;
 pub use lines::{LineKernel, line_pairs};
 pub use map::{ChainKernel, Named, Types, map};
+pub use product::ProductKernel;
 pub use reduce::{Reducer, Tally};
 pub use scan::{Lane, Overflow, Scanner};
 pub use simd::Width;

@@ -9,7 +9,7 @@ use std::{cell::Cell, env, sync::LazyLock};
 pub enum Width {
     /// What every CPU of the target has.
     Baseline,
-    /// x86-64 with AVX2 and BMI2.
+    /// x86-64 with AVX2, FMA and BMI2.
     Avx2,
     /// x86-64 with AVX-512 F, BW, CD, DQ and VL.
     Avx512,
@@ -52,7 +52,7 @@ fn detect() -> Width {
     macro_rules! has {
         ($($feature:tt),+) => { $(std::is_x86_feature_detected!($feature))&&+ };
     }
-    if !has!("avx2", "bmi1", "bmi2", "lzcnt", "popcnt") {
+    if !has!("avx2", "fma", "bmi1", "bmi2", "lzcnt", "popcnt") {
         Width::Baseline
     } else if !has!("avx512f", "avx512bw", "avx512cd", "avx512dq", "avx512vl") {
         Width::Avx2
@@ -106,8 +106,8 @@ macro_rules! proof {
     };
 }
 
-proof!(Avx2, "avx2,bmi1,bmi2,lzcnt,popcnt");
-proof!(Avx512, "avx2,bmi1,bmi2,lzcnt,popcnt,avx512f,avx512bw,avx512cd,avx512dq,avx512vl");
+proof!(Avx2, "avx2,fma,bmi1,bmi2,lzcnt,popcnt");
+proof!(Avx512, "avx2,fma,bmi1,bmi2,lzcnt,popcnt,avx512f,avx512bw,avx512cd,avx512dq,avx512vl");
 
 /// Proof of nothing: plain code.
 #[derive(Clone, Copy)]

@@ -4,13 +4,14 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use halocline_core::{Action, Formula, Gather, Layout, Region, Stored, Tiling};
-use halocline_kernels::{BlockKernel, ChainKernel, LineKernel};
+use halocline_kernels::{BlockKernel, ChainKernel, LineKernel, ProductKernel};
 
 use crate::{
     Halo, OnPause, Pass, ScanStart, Tile, TileSource,
     maker::TileMaker,
+    recur::Stepper,
     run::Runner,
-    scan::{Lanes, scanner},
+    scan::{Lanes, Scanning, scanner},
     schedule::{Extent, Work},
     sheets::sheets,
     stencil::Windows,
@@ -140,20 +141,24 @@ impl Builder {
         let Some((above, blocks)) = self.formula.blocks_above(operator) else {
             return self.layout.tiling(cells);
         };
-        blocks.tiles_read(&self.formula.operators[above].domain, &self.extents[&above].tiling)
+        blocks.tiles_read(&self.formula.operators[operator].domain, &self.extents[&above].tiling)
     }
 
     /// What is needed of an operator whose part of the brick is `cells`. Every operator that reads
     /// it must have been added.
     pub fn demand(&self, operator: usize, cells: &Region) -> Demand {
         let (this, time) = (&self.formula.operators[operator], self.layout.time_axis);
-        let cells = whole_slabs(&self.tiling(operator, cells), time, self.times[&operator].clone());
+        // One time of a product's input may stand for all.
+        let times =
+            if this.domain.len(time) == 1 { &cells.0[time] } else { &self.times[&operator] };
+        let cells = whole_slabs(&self.tiling(operator, cells), time, times.clone());
         let window_times = match &this.action {
             Action::Stencil(stencil) => {
                 hull(stencil.window(&this.domain, &cells).parts.iter().map(|(part, _)| part), time)
             }
-            Action::Blocks(blocks) => blocks.reads(&this.domain, &cells).0[time].clone(),
-            _ => cells.0[time].clone(),
+            action => action.finer().map_or(cells.clone(), |it| it.reads(&this.domain, &cells)).0
+                [time]
+                .clone(),
         };
         Demand { cells, window_times }
     }
@@ -196,11 +201,16 @@ impl Builder {
                 let input = self.formula.input_of(operator).dtype;
                 TileMaker::Blocks(BlockKernel::new(blocks, input, &this.domain).into())
             }
+            (Action::Product(product), Input::Nothing) => {
+                let input = self.formula.input_of(operator).dtype;
+                TileMaker::Product(ProductKernel::new(product, input).into())
+            }
             (Action::Map(map), Input::Nothing) => TileMaker::Map(map.clone()),
             (Action::Chain(links), Input::Nothing) => {
                 TileMaker::Chain(ChainKernel::new(links, this.inputs.len()))
             }
-            (Action::Scan(scan), Input::Scan(start)) => {
+            (Action::Scan(_) | Action::Recur(_), Input::Scan(start)) => {
+                let scan = this.action.course().expect("it has one");
                 let is_goal = operator == self.last && matches!(self.goal, Goal::Total);
                 extent.is_totalled = is_goal || start.wants_total;
                 extent.skipped = start.resume.tiles;
@@ -213,8 +223,19 @@ impl Builder {
                     let first = extent.tiling.positions().0[time].start + extent.skipped;
                     reads = extent.tiling.span(time, first).start..cells.0[time].end;
                 }
-                let scanner = scanner(&self.formula, &self.layout, operator);
-                TileMaker::Scan(Lanes::new(operator, *scan, scanner, &extent.tiling, start).into())
+                if let Action::Recur(recur) = &this.action {
+                    let types = this.inputs.iter().map(|&it| self.formula.operators[it].dtype);
+                    let runner = Runner::new(this, &extent.tiling, self.on_pause.clone());
+                    let stepper = Stepper::new(recur, &Vec::from_iter(types), runner);
+                    TileMaker::Recur(
+                        Lanes::new(operator, scan, stepper, &extent.tiling, start).into(),
+                    )
+                } else {
+                    let scanning = Scanning::new(scanner(&self.formula, &self.layout, operator));
+                    TileMaker::Scan(
+                        Lanes::new(operator, scan, scanning, &extent.tiling, start).into(),
+                    )
+                }
             }
             (Action::Stencil(stencil), Input::Halos(halos)) => {
                 let input = self.formula.input_of(operator).dtype;

@@ -17,8 +17,10 @@
 //! `cargo run --release -p halocline-pass --example speed` times passes over tiles in memory.
 
 mod builder;
+mod joining;
 mod maker;
 mod pass;
+mod recur;
 mod run;
 mod scan;
 mod schedule;

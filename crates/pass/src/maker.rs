@@ -9,10 +9,15 @@ use bytes::Bytes;
 use halocline_core::{
     Action, DType, Error, Function, Map, Operator, Region, Result, Stored, copy_cells, error,
 };
-use halocline_kernels::{BlockKernel, ChainKernel, LineKernel};
+use halocline_kernels::{BlockKernel, ChainKernel, LineKernel, ProductKernel};
 
 use crate::{
-    FinishedScan, Tile, TileSource, run::Runner, scan::Lanes, stencil::Windows, table::Table,
+    FinishedScan, Tile, TileSource,
+    recur::Stepper,
+    run::Runner,
+    scan::{Lanes, Scanning},
+    stencil::Windows,
+    table::Table,
 };
 
 /// The state of one operator during a pass.
@@ -21,7 +26,8 @@ pub enum TileMaker {
     Gather,
     Map(Map),
     Chain(ChainKernel),
-    Scan(Box<Lanes>),
+    Scan(Box<Lanes<Scanning>>),
+    Recur(Box<Lanes<Stepper>>),
     Stencil(Box<Windows>),
     Lines {
         kernel: Box<LineKernel>,
@@ -31,6 +37,7 @@ pub enum TileMaker {
         results: Tile,
     },
     Blocks(Box<BlockKernel>),
+    Product(Box<ProductKernel>),
     Run(Box<Runner>),
     /// A reduction's results, in boxes.
     Results(Vec<(Region, Bytes)>),
@@ -41,6 +48,7 @@ impl TileMaker {
     pub fn runner(&self) -> Option<&Runner> {
         match self {
             Self::Run(runner) => Some(runner),
+            Self::Recur(lanes) => Some(&lanes.walker.runner),
             Self::Stencil(windows) => windows.runner.as_ref(),
             _ => None,
         }
@@ -56,8 +64,10 @@ impl TileMaker {
         output: Option<&mut Tile>,
         tables: &mut BTreeMap<Stored, Table>,
     ) -> Poll<Result<Option<FinishedScan>>> {
-        if let Self::Scan(lanes) = self {
-            return Poll::Ready(lanes.feed(operator, position, inputs, output));
+        match self {
+            Self::Scan(lanes) => return lanes.feed(operator, position, inputs, output),
+            Self::Recur(lanes) => return lanes.feed(operator, position, inputs, output),
+            _ => {}
         }
         let output = output.expect("only a scan makes tiles that nothing reads");
         match self {
@@ -93,13 +103,17 @@ impl TileMaker {
             Self::Blocks(kernel) => {
                 kernel.run(&inputs[0].region, &inputs[0].cells, &mut output.cells)
             }
+            Self::Product(kernel) => {
+                let inputs = [0, 1].map(|nth| (&inputs[nth].region, &inputs[nth].cells[..]));
+                kernel.run(inputs, operator.dtype, (&output.region, &mut output.cells));
+            }
             Self::Results(boxes) => {
                 let size = operator.dtype.size();
                 for (region, cells) in boxes {
                     copy_cells((region, cells), (&output.region, &mut output.cells), size);
                 }
             }
-            Self::Scan(_) => unreachable!("a scan was fed above"),
+            Self::Scan(_) | Self::Recur(_) => unreachable!("a scan was fed above"),
         }
         Poll::Ready(Ok(None))
     }

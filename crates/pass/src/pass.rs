@@ -122,6 +122,9 @@ impl Pass {
                     memory.tiles +=
                         kernel.memory_bytes(self.extents[operator].tiling.largest_tile())
                 }
+                TileMaker::Product(kernel) => {
+                    memory.tiles += kernel.memory_bytes(&self.extents[operator].tiling.widest())
+                }
                 _ => {}
             }
         }
@@ -134,7 +137,7 @@ impl Pass {
 
     /// Whether [`advance`](Self::advance) last stopped at a stored tile that was not at hand, or at a pause.
     pub fn has_stopped(&self) -> bool {
-        self.unfinished.is_some()
+        self.unfinished.is_some() || self.is_paused
     }
 
     /// Waits for any stored tile that [`advance`](Self::advance) has found not to be at hand.
@@ -217,7 +220,9 @@ impl Pass {
         let operator = &formula.operators[step.operator];
         let region = extents[&step.operator].tiling.tile(&step.position);
         let bounds = match operator.action {
-            Action::Stencil(_) | Action::Lines(_) | Action::Blocks(_) => &operator.domain,
+            Action::Stencil(_) | Action::Lines(_) | Action::Blocks(_) | Action::Product(_) => {
+                &operator.domain
+            }
             _ => &region,
         };
         let dtype_of =

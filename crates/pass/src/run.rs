@@ -1,6 +1,7 @@
 //! Running a user's program over the cells, the windows or the whole lines of tiles.
 
 use std::{
+    mem,
     sync::Arc,
     task::{Poll, ready},
 };
@@ -11,7 +12,7 @@ use halocline_core::{
 use halocline_kernels::{Neighbourhoods, line_pairs};
 use halocline_program::{Failure, Input, Interpreter, Program, Progress};
 
-use crate::Tile;
+use crate::{Buffer, Tile, joining};
 
 /// Is told of each millisecond or so that a program has worked.
 pub type OnPause = Arc<dyn Fn() + Send + Sync>;
@@ -31,8 +32,10 @@ pub struct Runner {
 struct Driver {
     run: Run,
     on_pause: OnPause,
-    /// With the number of its outputs. It waits for a computing thread, since verifying takes time.
-    interpreter: Option<(Interpreter, usize)>,
+    /// It waits for a computing thread, since verifying takes time.
+    interpreter: Option<(Interpreter, Arc<Program>)>,
+    /// Each output by itself, if the operator gives several.
+    parts: Vec<Buffer>,
     is_paused: bool,
 }
 
@@ -42,7 +45,12 @@ impl Runner {
         let own_bytes = match &operator.action {
             Action::Lines(lines) => {
                 let whole = tiling.whole_from(lines.first_axis(&tiling.region));
-                whole.largest_tile() * operator.dtype.size() as u64
+                whole.largest_tile()
+                    * operator.dtype.size() as u64
+                    * run.outputs.len().min(2) as u64
+            }
+            Action::Recur(_) => {
+                (operator.inputs.len() * size_of::<f64>()) as u64 * tiling.largest_tile()
             }
             Action::Stencil(stencil) => {
                 let sides = tiling.grid().iter().zip(tiling.region.shape());
@@ -53,7 +61,8 @@ impl Runner {
         };
         let (memory_bytes, (shared, results, windows)) =
             (run.memory_bytes + own_bytes, Default::default());
-        let driver = Driver { run, on_pause, interpreter: None, is_paused: false };
+        let driver =
+            Driver { run, on_pause, interpreter: None, parts: Vec::new(), is_paused: false };
         Self { driver, memory_bytes, shared, results, windows }
     }
 
@@ -73,7 +82,18 @@ impl Runner {
     ) -> Poll<Result<()>> {
         let (cells, Neighbourhoods { starts, places, .. }) = (self.windows.cells(), &self.windows);
         let input = Input::Windows { cells, starts, places };
-        self.driver.advance(operator, &output.region, &[input], &mut output.cells)
+        self.driver.fill(operator, &output.region, &[input], &mut output.cells)
+    }
+
+    /// Runs it once for each cell of `face`. Each output that is wanted comes with its place.
+    pub fn advance<'a>(
+        &mut self,
+        operator: &Operator,
+        face: &Region,
+        inputs: &[Input],
+        wanted: impl Iterator<Item = (usize, &'a mut [u8])>,
+    ) -> Poll<Result<()>> {
+        self.driver.advance(operator, face, inputs, wanted)
     }
 
     /// For a program of cells or of lines.
@@ -106,12 +126,12 @@ impl Runner {
                     None => Input::Lines(&tile.cells),
                 }));
             if all == output.region {
-                return driver.advance(operator, &face, &inputs, &mut output.cells);
+                return driver.fill(operator, &face, &inputs, &mut output.cells);
             }
             if !driver.is_paused {
                 results.reset(all.clone(), operator.dtype);
             }
-            ready!(driver.advance(operator, &face, &inputs, &mut results.cells))?;
+            ready!(driver.fill(operator, &face, &inputs, &mut results.cells))?;
         }
         copy_cells(
             (&all, &results.cells),
@@ -123,20 +143,53 @@ impl Runner {
 }
 
 impl Driver {
-    /// Runs the program once for each cell of `face`.
-    fn advance(
+    fn ready(&mut self) -> Result<&mut (Interpreter, Arc<Program>)> {
+        Ok(match &mut self.interpreter {
+            Some(ready) => ready,
+            empty => empty.insert(interpreter(&self.run)?),
+        })
+    }
+
+    /// Fills `output` with the operator's results for each cell of `face`.
+    fn fill(
         &mut self,
         operator: &Operator,
         face: &Region,
         inputs: &[Input],
         output: &mut [u8],
     ) -> Poll<Result<()>> {
-        let (interpreter, output_count) = match &mut self.interpreter {
-            Some(ready) => ready,
-            empty => empty.insert(interpreter(&self.run)?),
-        };
-        let mut outputs = Vec::from_iter((0..*output_count).map(|_| None));
-        outputs[self.run.output] = Some(output);
+        if let [only] = self.run.outputs[..] {
+            return self.advance(operator, face, inputs, [(only, output)].into_iter());
+        }
+        let (places, mut parts) = (self.run.outputs.clone(), mem::take(&mut self.parts));
+        let (interpreter, program) = self.ready()?;
+        let lengths = &interpreter.lengths()[program.inputs.len()..];
+        let own = Vec::from_iter(
+            places.iter().map(|&it| (program.outputs[it].kind.dtype(), lengths[it])),
+        );
+        parts.resize_with(own.len(), Buffer::default);
+        let rooms = parts.iter_mut().zip(&own);
+        let rooms = rooms
+            .map(|(part, (dtype, len))| part.reset(face.cells() as usize * len * dtype.size()));
+        let progress = self.advance(operator, face, inputs, places.into_iter().zip(rooms));
+        self.parts = parts;
+        ready!(progress)?;
+        let width = operator.wanted.len(operator.wanted.rank() - 1) as usize;
+        let parts = own.iter().zip(&self.parts).map(|(&(dtype, _), cells)| (dtype, &cells[..]));
+        joining::join(parts, (operator.dtype, width), output);
+        Poll::Ready(Ok(()))
+    }
+
+    fn advance<'a>(
+        &mut self,
+        operator: &Operator,
+        face: &Region,
+        inputs: &[Input],
+        wanted: impl Iterator<Item = (usize, &'a mut [u8])>,
+    ) -> Poll<Result<()>> {
+        let (interpreter, program) = self.ready()?;
+        let mut outputs = Vec::from_iter(program.outputs.iter().map(|_| None));
+        wanted.for_each(|(place, cells)| outputs[place] = Some(cells));
         let progress = interpreter.advance(face.cells() as usize, inputs, &mut outputs);
         self.is_paused = progress == Ok(Progress::Paused);
         match progress {
@@ -156,12 +209,11 @@ impl Driver {
     }
 }
 
-fn interpreter(run: &Run) -> Result<(Interpreter, usize)> {
+fn interpreter(run: &Run) -> Result<(Interpreter, Arc<Program>)> {
     let json = serde_json::from_str(&run.program);
     let json = json.map_err(|cause| error!(Invalid, "the program is not JSON: {cause}"))?;
-    let program = Program::verify(&json)?;
-    let outputs = program.outputs.len();
-    Ok((Interpreter::new(Arc::new(program), &run.sizes)?.with_most_lanes(run.lanes), outputs))
+    let program = Arc::new(Program::verify(&json)?);
+    Ok((Interpreter::new(program.clone(), &run.sizes)?.with_most_lanes(run.lanes), program))
 }
 
 /// Such as `time=2003-01-04`, or without a label `x[5]`.

@@ -2,10 +2,14 @@
 //!
 //! A total, a carry and a checkpoint each have one entry for each lane, in C order.
 
-use std::{collections::BTreeMap, mem};
+use std::{
+    collections::BTreeMap,
+    mem,
+    task::{Poll, ready},
+};
 
 use bytes::Bytes;
-use halocline_core::{Action, Formula, Layout, Operator, Region, Result, Scan, Tiling, error};
+use halocline_core::{Action, Course, Formula, Layout, Operator, Region, Result, Tiling, error};
 use halocline_kernels::{Lane, Scanner};
 
 use crate::{Tile, schedule::place_in_lane};
@@ -53,27 +57,108 @@ pub fn scanner(formula: &Formula, layout: &Layout, operator: usize) -> Scanner {
     Scanner::new(scan, formula.input_of(operator).dtype, layout.cuts[scan.axis].chunk)
 }
 
+/// What takes lanes through their tiles.
+pub trait Walker {
+    type Lane;
+
+    /// Starts one over some cells, with any carry, any seed and any state that it had [saved](Self::save).
+    fn open(&mut self, cells: &Region, start: [Option<&[u8]>; 3]) -> Self::Lane;
+
+    /// Its state between two tiles.
+    fn save(lane: &mut Self::Lane) -> Bytes;
+
+    /// Takes its next tile. After `Pending`, it must be given that one again before any other.
+    fn feed(
+        &mut self,
+        lane: &mut Self::Lane,
+        operator: &Operator,
+        inputs: &[&Tile],
+        output: Option<&mut Tile>,
+    ) -> Poll<Result<()>>;
+
+    /// Ends it, and gives its total.
+    fn finish(&mut self, lane: Self::Lane) -> Bytes;
+}
+
+/// A scan's kernel, and the lanes that have ended, whose memory the next ones use.
+pub struct Scanning(Scanner, Vec<Lane>);
+
+impl Scanning {
+    pub fn new(scanner: Scanner) -> Self {
+        Self(scanner, Vec::new())
+    }
+}
+
+impl Walker for Scanning {
+    type Lane = Lane;
+
+    fn open(&mut self, cells: &Region, [carry, seed, saved]: [Option<&[u8]>; 3]) -> Lane {
+        let mut lane = match self.1.pop() {
+            Some(mut lane) => {
+                lane.restart(cells, carry, seed);
+                lane
+            }
+            None => self.0.lane(cells, carry, seed),
+        };
+        if let Some(state) = saved {
+            lane.resume(state);
+        }
+        lane
+    }
+
+    fn save(lane: &mut Lane) -> Bytes {
+        lane.save().into()
+    }
+
+    fn feed(
+        &mut self,
+        lane: &mut Lane,
+        operator: &Operator,
+        inputs: &[&Tile],
+        output: Option<&mut Tile>,
+    ) -> Poll<Result<()>> {
+        let results = output.map(|output| {
+            // Values that only move stay as packed as they were.
+            if matches!(operator.action, Action::Scan(scan) if scan.kind.only_moves()) {
+                output.packings.extend(&inputs[0].packings);
+            }
+            &mut output.cells[..]
+        });
+        let resets = inputs.get(1).map(|resets| &resets.cells[..]);
+        Poll::Ready(lane.feed(&inputs[0].region, &inputs[0].cells, resets, results).map_err(
+            |overflow| {
+                let cell = operator.index_of(&overflow.cell);
+                error!(Invalid, "the running total overflows 64 bits at cell {cell:?}")
+            },
+        ))
+    }
+
+    fn finish(&mut self, mut lane: Lane) -> Bytes {
+        let total = lane.finish();
+        self.1.push(lane);
+        total.into()
+    }
+}
+
 /// The lanes of one scan. The maps are by lane number.
-pub struct Lanes {
+pub struct Lanes<W: Walker> {
     operator: usize,
-    scan: Scan,
-    scanner: Scanner,
+    scan: Course,
+    pub walker: W,
     tiling: Tiling,
     start: ScanStart,
     /// The lanes that have started and not ended.
-    open: BTreeMap<usize, Lane>,
-    /// Lanes that have ended, whose memory the next ones use.
-    spare: Vec<Lane>,
+    open: BTreeMap<usize, W::Lane>,
     totals: BTreeMap<usize, Bytes>,
     /// The states so far of each checkpoint that is being made, by its number of tiles.
     saved: BTreeMap<u64, BTreeMap<usize, Bytes>>,
 }
 
-impl Lanes {
+impl<W: Walker> Lanes<W> {
     pub fn new(
         operator: usize,
-        scan: Scan,
-        scanner: Scanner,
+        scan: Course,
+        walker: W,
         tiling: &Tiling,
         start: ScanStart,
     ) -> Self {
@@ -89,10 +174,9 @@ impl Lanes {
         Self {
             operator,
             scan,
-            scanner,
+            walker,
             tiling: tiling.clone(),
             open: BTreeMap::new(),
-            spare: Vec::new(),
             totals: BTreeMap::new(),
             saved: start.save_after.iter().map(|&tiles| (tiles, BTreeMap::new())).collect(),
             start,
@@ -106,54 +190,30 @@ impl Lanes {
         position: &[u64],
         inputs: &[&Tile],
         output: Option<&mut Tile>,
-    ) -> Result<Option<FinishedScan>> {
+    ) -> Poll<Result<Option<FinishedScan>>> {
         let (axis, positions, tile) = (self.scan.axis, self.tiling.positions(), &inputs[0].region);
         let place = place_in_lane(self.scan, &positions, position);
         let lanes = positions.with(axis, position[axis]..position[axis] + 1);
         let number = lanes.place(position) as usize;
-        if place == self.start.resume.tiles {
-            self.open_lane(number, &tile.with(axis, self.tiling.region.0[axis].clone()));
-        }
-        let lane = self.open.get_mut(&number).expect("a lane's tiles come in order");
-        if let Some(states) = self.saved.get_mut(&place) {
-            states.insert(number, lane.save().into());
-        }
-        let results = output.map(|output| {
-            // Values that only move stay as packed as they were.
-            if self.scan.kind.only_moves() {
-                output.packings.extend(&inputs[0].packings);
-            }
-            &mut output.cells[..]
+        let lane = self.open.entry(number).or_insert_with(|| {
+            let ScanStart { carry, seed, resume, .. } = &self.start;
+            assert_eq!(place, resume.tiles, "a lane's tiles come in order");
+            let lanes = [carry.as_deref(), seed.as_deref(), Some(&resume.lanes[..])];
+            let cells = tile.with(axis, self.tiling.region.0[axis].clone());
+            self.walker.open(&cells, lanes.map(|it| Some(&it?.get(number)?[..])))
         });
-        let resets = inputs.get(1).map(|resets| &resets.cells[..]);
-        lane.feed(tile, &inputs[0].cells, resets, results).map_err(|overflow| {
-            let cell = operator.index_of(&overflow.cell);
-            error!(Invalid, "the running total overflows 64 bits at cell {cell:?}")
-        })?;
+        if let Some(states) = self.saved.get_mut(&place) {
+            states.entry(number).or_insert_with(|| W::save(lane));
+        }
+        ready!(self.walker.feed(lane, operator, inputs, output))?;
         if place + 1 == positions.len(axis) {
-            self.totals.insert(number, lane.finish().into());
-            self.spare.extend(self.open.remove(&number));
+            let lane = self.open.remove(&number).expect("it is open");
+            self.totals.insert(number, self.walker.finish(lane));
             if self.totals.len() as u64 == lanes.cells() {
-                return Ok(Some(self.finish()));
+                return Poll::Ready(Ok(Some(self.finish())));
             }
         }
-        Ok(None)
-    }
-
-    fn open_lane(&mut self, number: usize, cells: &Region) {
-        let carry = self.start.carry.as_ref().map(|lanes| &lanes[number][..]);
-        let seed = self.start.seed.as_ref().map(|lanes| &lanes[number][..]);
-        let mut lane = match self.spare.pop() {
-            Some(mut lane) => {
-                lane.restart(cells, carry, seed);
-                lane
-            }
-            None => self.scanner.lane(cells, carry, seed),
-        };
-        if let Some(state) = self.start.resume.lanes.get(number) {
-            lane.resume(state);
-        }
-        self.open.insert(number, lane);
+        Poll::Ready(Ok(None))
     }
 
     fn finish(&mut self) -> FinishedScan {

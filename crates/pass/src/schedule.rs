@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use halocline_core::{Action, Formula, LineKind, Lines, Region, Scan, TILE_CELLS, Tiling};
+use halocline_core::{Action, Course, Formula, LineKind, Lines, Region, TILE_CELLS, Tiling};
 
 /// An order that holds no more than this stays in a core's cache, so no other is tried.
 const LEAN_BYTES: u64 = 1 << 20;
@@ -85,7 +85,6 @@ impl Work<'_> {
     /// them. If none cares, time varies fastest, since that is how a later scan will read the brick.
     fn orders(&self) -> Vec<Vec<usize>> {
         let wishes = self.actions().filter_map(|action| match action {
-            Action::Scan(scan) => Some(vec![scan.axis]),
             Action::Stencil(stencil) => Some(stencil.reaches.iter().map(|it| it.axis).collect()),
             // All the tiles of some lines' results are made at once.
             Action::Lines(Lines { kind, results })
@@ -95,7 +94,7 @@ impl Work<'_> {
                 let rank = self.formula.root().wanted.rank();
                 Some((rank - results.len()..rank).collect())
             }
-            _ => None,
+            _ => action.course().map(|scan| vec![scan.axis]),
         });
         let mut orders: Vec<Vec<usize>> = Vec::new();
         for order in self.ascending.map(|axis| vec![axis]).into_iter().chain(wishes) {
@@ -116,11 +115,8 @@ impl Work<'_> {
     fn sorted(&self, positions: Region, fastest: &[usize]) -> impl Iterator<Item = Vec<u64>> {
         let slower = (0..positions.rank()).filter(|axis| !fastest.contains(axis));
         let is_reversed = |axis| {
-            let direction = self.actions().find_map(|action| match action {
-                Action::Scan(scan) if scan.axis == axis => Some(scan.reverse),
-                _ => None,
-            });
-            direction == Some(true) && self.ascending != Some(axis)
+            let last = self.actions().filter_map(Action::course).find(|scan| scan.axis == axis);
+            last.is_some_and(|scan| scan.reverse) && self.ascending != Some(axis)
         };
         let axes: Vec<_> =
             slower.chain(fastest.iter().copied()).map(|axis| (axis, is_reversed(axis))).collect();
@@ -176,11 +172,15 @@ impl Work<'_> {
             let tile = tiling.tile(&step.position);
             let bytes = u64::from(step.uses > 0) * tile.cells() * operator.dtype.size() as u64;
             let mut ended = 0;
-            if let (Action::Scan(scan), StepKind::Make) = (&operator.action, step.kind) {
+            if let (Some(scan), StepKind::Make) = (operator.action.course(), step.kind) {
+                let each = match &operator.action {
+                    Action::Recur(recur) => 3 * recur.state_bytes,
+                    _ => LANE_BYTES,
+                };
                 let (positions, lane) = (tiling.positions(), tile.cells() / tile.len(scan.axis));
-                let place = place_in_lane(*scan, &positions, &step.position);
-                held += u64::from(place == *skipped) * lane * LANE_BYTES;
-                ended += u64::from(place + 1 == positions.len(scan.axis)) * lane * LANE_BYTES;
+                let place = place_in_lane(scan, &positions, &step.position);
+                held += u64::from(place == *skipped) * lane * each;
+                ended += u64::from(place + 1 == positions.len(scan.axis)) * lane * each;
             }
             if let (Some(sheets), StepKind::Make) = (sheets, step.kind) {
                 let position = sheets.touching(&tile).start();
@@ -210,7 +210,7 @@ fn nth(positions: &Region, axis: usize, is_reversed: bool, place: u64) -> u64 {
 }
 
 /// How many tiles of its lane a scan meets before this one.
-pub fn place_in_lane(scan: Scan, positions: &Region, position: &[u64]) -> u64 {
+pub fn place_in_lane(scan: Course, positions: &Region, position: &[u64]) -> u64 {
     position[scan.axis].abs_diff(nth(positions, scan.axis, scan.reverse, 0))
 }
 
@@ -235,7 +235,7 @@ impl Puller<'_> {
         if let Some(step) = *self.slot(operator, position) {
             return step;
         }
-        if let Action::Scan(scan) = self.work.formula.operators[operator].action {
+        if let Some(scan) = self.work.formula.operators[operator].action.course() {
             let (positions, skipped) =
                 (self.made[&operator].0.clone(), self.work.extents[&operator].skipped);
             let place = place_in_lane(scan, &positions, position);
@@ -262,10 +262,10 @@ impl Puller<'_> {
             | Action::Chain(_)
             | Action::Run(_)
             | Action::Scan(_)
-            | Action::Blocks(_) => {
+            | Action::Recur(_) => {
                 this.inputs.iter().map(|&input| self.pull(input, position)).collect()
             }
-            Action::Lines(_) => {
+            Action::Lines(_) | Action::Blocks(_) | Action::Product(_) => {
                 // An input that many lines share has one position on some axes, and any has one along the lines.
                 let nearest = |input: usize| {
                     let own = extents[&input].tiling.positions();

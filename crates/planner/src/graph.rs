@@ -43,6 +43,8 @@ pub struct Graph {
     pub step: usize,
     /// The size of the labels that its programs keep for their errors.
     pub ruler_bytes: u64,
+    /// The programs of whole lines, by a hash of their calls. Several steps may take outputs of one.
+    pub calls: BTreeMap<Digest, Id>,
     known: BTreeMap<Digest, Id>,
     lists: Lists,
     /// The size of every operator that was asked for, new or not, and that of their long lists.
@@ -152,7 +154,7 @@ impl Frame<'_> {
         if let Action::Lines(lines) = &action {
             wanted = lines.makes(&wanted);
         }
-        if let Action::Blocks(blocks) = &action {
+        if let Some(blocks) = action.finer() {
             wanted = blocks.makes(&wanted);
         }
         let (graph, domain) = (&mut *self.graph, self.region.clone());

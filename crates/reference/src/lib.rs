@@ -18,6 +18,7 @@ mod analysis;
 mod array;
 mod bins;
 mod coordinate;
+mod dot;
 pub mod draw;
 mod dtype;
 mod elementwise;

@@ -13,6 +13,7 @@ use crate::{
     Array, DType, Error, Result,
     analysis::Analysis,
     coordinate::nanoseconds,
+    dot::Dot,
     error::require,
     moves::Dim,
     operands::Operand,
@@ -143,6 +144,9 @@ impl<'a> Plan<'a> {
     pub fn evaluate(&self, step: &Value) -> Result<Branch> {
         if step["op"] == "run" {
             return self.run(&Run::deserialize(step).map_err(|it| Error::Invalid(it.to_string()))?);
+        }
+        if step["op"] == "dot" {
+            return self.dot(&Dot::deserialize(step).map_err(|it| Error::Invalid(it.to_string()))?);
         }
         if let Ok(analysis) = Analysis::deserialize(step) {
             return self.analyse(&analysis, step["op"].as_str().unwrap_or_default());

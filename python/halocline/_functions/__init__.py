@@ -13,5 +13,5 @@ versions in `library` are written in the same subset of Python.
 | Source | `source`, `liveness`, `frames` |
 | Python | `statements`, `loops`, `expressions`, `operators`, `members` |
 | Calls | `calls`, `decorated`, `versions`, `primitives`, `library` |
-| The entry | `translation`, `apply`, `recurrence`, `neighbours` |
+| The entry | `translation`, `apply`, `recurrence`, `neighbours`, `ordering` |
 """

@@ -15,8 +15,7 @@ from .._native import library
 from ..dataset import Dataset
 from ..errors import Invalid, Unsupported
 from ..plan import Plan
-from .recurrence import along_lines
-from .translation import OF, Call, Input, Plain, Translation, name_of, translate
+from .translation import OF, Call, Input, Plain, Translation, translate
 
 
 def apply_ufunc(
@@ -71,8 +70,26 @@ def planned(
     cores: Sequence[Sequence[str]],
     is_vectorized: bool = True,
     excluded: Collection[str] = (),
+    **more: object,
 ) -> list[Plan]:
     """A plan for each output of a call whose arguments are still as the user gave them."""
+    translated, operands, sizes = prepared(call, cores, is_vectorized, excluded)
+    made = translation(translated, sizes)
+    results = outputs_of(made, operands, sizes=made.sizes, **more)
+    for place, dims in enumerate(call.outputs):
+        own = zip(translated.outputs[place], dims, strict=True)
+        if changed := {new: old for new, old in own if new != old}:
+            results[place] = results[place].rename(changed)
+    return results
+
+
+def prepared(
+    call: Call,
+    cores: Sequence[Sequence[str]],
+    is_vectorized: bool = True,
+    excluded: Collection[str] = (),
+) -> tuple[Call, list[Plan], dict[str, int]]:
+    """That call as the translator takes it, a plan for each input, and their core lengths."""
     first = next((it for it in call.arguments if isinstance(it, Plan)), None)
     if first is None or any(
         isinstance(it, Dataset) or hasattr(it, "data_vars") for it in call.arguments
@@ -114,12 +131,7 @@ def planned(
         other_dims=None if is_vectorized else others,
         sizes={own_name(dim): int(n) for dim, n in call.sizes.items() if dim not in kept},
     )
-    made = translation(translated, sizes)
-    results = outputs_of(made, operands, sizes=made.sizes)
-    for place, dims in enumerate(call.outputs):
-        if changed := {own_name(dim): dim for dim in dims if dim in excluded}:
-            results[place] = results[place].rename(changed)
-    return results
+    return translated, operands, sizes
 
 
 def outputs_of(made: Translation, operands: Sequence[Plan], **more: object) -> list[Plan]:
@@ -131,40 +143,6 @@ def outputs_of(made: Translation, operands: Sequence[Plan], **more: object) -> l
         results.append(result if dtype.name == port["type"] else result.astype(dtype))
     results[0]._ask()
     return results
-
-
-def recur(
-    step: Callable[..., Any],
-    *args: Any,
-    dim: str,
-    init: Any,
-    kwargs: Mapping[str, Any] | None = None,
-) -> Any:
-    """Runs `state = step(state, *cells)` along a dimension, and gives the state after each step.
-
-    Args:
-        step: It gets the states, and then a cell of each argument. It returns the new states,
-            and perhaps further numbers. With several results, the call gives a tuple of plans.
-        *args: Arrays, of which one at least has the dimension, and constants.
-        dim: The dimension.
-        init: The state before the first step, or a tuple of states. Each is a number, or an array
-            without the dimension, such as the last step of an earlier result.
-        kwargs: For `step`.
-    """
-    states = init if isinstance(init, tuple) else (init,)
-    lines = [it for it in args if is_labelled(it) and dim in it.dims]
-    if not lines or not states or any(is_labelled(it) and dim in it.dims for it in states):
-        raise Invalid(f"recur needs an argument that has {dim!r}, and states in init that have not")
-    cores = [(dim,) * any(it is line for line in lines) for it in (*states, *args)]
-    # Python's numbers take the precision of what the step makes of them.
-    given = [Plain(it) if not is_labelled(it) else it for it in (*states, *args)]
-    function = along_lines(step, len(states))
-    call = Call(function, given, kwargs or {}, [(dim,)], is_open=True, name=name_of(step))
-    order = list(
-        dict.fromkeys(it for array in (*lines, *args, *states) for it in getattr(array, "dims", ()))
-    )
-    results = [it.transpose(*order) for it in planned(call, cores)]
-    return tuple(results) if len(results) > 1 else results[0]
 
 
 def _core_dims(name: str, given: Sequence[Sequence[str]]) -> list[tuple[str, ...]]:

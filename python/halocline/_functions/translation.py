@@ -77,7 +77,7 @@ class Translation:
 
 def translate(call: Call) -> Translation:
     has_cores = any(call.outputs) or any(it.core_dims for it in call.inputs)
-    if call.other_dims is not None or has_cores:
+    if call.other_dims is not None or has_cores or call.is_open:
         return _translated(call, as_python=False)
     # NumPy's `vectorize` then passes Python's numbers, but learns the types with its own.
     dtypes = call.dtypes or _translated(call, as_python=False).dtypes

@@ -93,7 +93,9 @@ impl Submission {
         self.program.stages.last().and_then(Stage::formula).is_some_and(|formula| {
             let [read, made] =
                 [&formula.extent(), &formula.root().wanted].map(|it| self.layout.positions(it));
-            let totals = |it: &Operator| matches!(it.action, Action::Scan(_) | Action::Reduce(_));
+            let totals = |it: &Operator| {
+                it.action.course().is_some() || matches!(it.action, Action::Reduce(_))
+            };
             formula.operators.iter().any(totals) && read != made
         })
     }

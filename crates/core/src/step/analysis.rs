@@ -34,6 +34,27 @@ pub struct RunProgram {
     /// With these, the core dimensions are those of a window around each cell.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub edges: BTreeMap<String, Edge>,
+    /// The dimensions along which a window ends at its own cell.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub trailing: Vec<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recur: Option<Recurrence>,
+}
+
+/// Makes a program a step along a dimension.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Recurrence {
+    pub dim: String,
+    /// How many of its last inputs take its first outputs from the step before.
+    pub states: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Dot {
+    pub other: Operand,
+    pub dims: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

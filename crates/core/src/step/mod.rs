@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     analysis::{
-        Apply, BinKey, Bins, Coarsen, Indices, Interp, InterpMethod, Pad, PadMode, Polyfit,
-        Quantile, Regrid, RollingExp, RunProgram, Take, Transform, Weighted,
+        Apply, BinKey, Bins, Coarsen, Dot, Indices, Interp, InterpMethod, Pad, PadMode, Polyfit,
+        Quantile, Recurrence, Regrid, RollingExp, RunProgram, Take, Transform, Weighted,
     },
     operand::{Cells, Literal, Operand, Values, WrittenCoord},
     select::{IndexRange, Label, LabelRange, Lookup, Method, Pick},
@@ -259,6 +259,7 @@ pub enum Step {
     Average(Weighted),
     Regrid(Regrid),
     Run(RunProgram),
+    Dot(Dot),
 }
 
 /// The trapezoidal rule along a coordinate.

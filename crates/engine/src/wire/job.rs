@@ -78,7 +78,7 @@ impl Spec {
 
     pub fn has_scan(&self) -> bool {
         let mut operators = self.stage.formula().into_iter().flat_map(|it| &it.operators);
-        operators.any(|operator| matches!(operator.action, Action::Scan(_)))
+        operators.any(|operator| operator.action.course().is_some())
     }
 }
 

@@ -24,6 +24,7 @@ mod plan_faults;
 mod plan_reruns;
 mod plan_witness;
 mod plans;
+mod products;
 mod programs;
 mod racks;
 mod recovery;

@@ -53,6 +53,90 @@ async fn the_results_of_long_lines_fill_many_tiles_and_a_renamed_program_reuses_
 }
 
 #[tokio::test]
+async fn the_outputs_of_whole_lines_come_from_one_run_whatever_their_types() {
+    let lab = Lab::start(&format!("--nodes 5 {SMALL_BRICKS}")).await;
+    let source = lab.put("a", sea(2)).await;
+    let (time, first) = (json!(["get", 0]), json!(["load", ["input", 0], ["int64", 0]]));
+    let is_known = json!(["isfinite", first]);
+    let mut program = json!({
+        "dims": ["time"],
+        "inputs": [{"type": "float64", "dims": [0]}],
+        "outputs": [{"type": "bool"}, {"type": "float32", "dims": [0]}, {"type": "float64"}, {"type": "int64"}],
+        "variables": ["int64"],
+        "body": [
+            ["store", ["output", 0], ["int64", 0], is_known],
+            ["for", 0, 0, ["int64", 0], ["size", 0], ["int64", 1], [
+                ["store", ["output", 1], time, ["cast", "float32", ["load", ["input", 0], time]]],
+            ]],
+            ["store", ["output", 2], ["int64", 0], ["negative", first]],
+            ["store", ["output", 3], ["int64", 0], ["choose", is_known, ["int64", -7], ["int64", i64::MAX]]],
+        ],
+    });
+    for count in [4, 3] {
+        program["outputs"].as_array_mut().unwrap().truncate(count);
+        program["body"].as_array_mut().unwrap().truncate(count);
+        let mut written = Vec::new();
+        for output in 0..count {
+            let steps = json!([{"op": "run", "program": program, "output": output}]);
+            let result = lab.compute(&source, &steps, &format!("b{output}")).await;
+            written.push(result.count("bytes_written"));
+        }
+        assert!(written[2] * 4 < written[0], "only the first job makes the lines: {written:?}");
+    }
+}
+
+/// A store that leaks, and the steps since it was last empty. Its third output is what it has lost.
+fn leaky_store(dim: &str, output: usize) -> Value {
+    let [cell, store, steps] = [0, 1, 2].map(|nth| json!(["load", ["input", nth], ["int64", 0]]));
+    let kept = json!([
+        "choose",
+        ["isnan", cell],
+        ["float64", 0],
+        ["add", ["multiply", store, ["float64", 0.9]], cell]
+    ]);
+    let store_to =
+        |nth: usize, value: Value| json!(["store", ["output", nth], ["int64", 0], value]);
+    let program = json!({
+        "inputs": [{"type": "float64"}, {"type": "float64"}, {"type": "int64"}],
+        "outputs": [{"type": "float64"}, {"type": "int64"}, {"type": "float32"}],
+        "body": [
+            store_to(0, kept),
+            store_to(1, json!(["choose", ["isnan", cell], ["int64", 0], ["add", steps, ["int64", 1]]])),
+            store_to(2, json!(["cast", "float32", ["divide", store, ["float64", 10]]])),
+        ],
+    });
+    let recur = json!({"dim": dim, "states": 2});
+    json!({"op": "run", "program": program, "output": output, "others": [{"step": 2}, 5], "recur": recur})
+}
+
+#[tokio::test]
+async fn a_step_with_states_equals_the_plain_loop_along_any_axis_and_beside_other_exchanges() {
+    let lab = Lab::start(&format!("--nodes 5 {SMALL_BRICKS}")).await;
+    let source = lab.put("a", Cases::new(3).sea(DType::Float32, [700, 30, 50], [1, 7, 9])).await;
+    let crop = json!({"op": "isel", "ranges": {"time": {"start": 333, "stop": 600}, "lon": {"start": 40}}});
+    let smooth = json!({"op": "smooth", "dims": ["time", "lat"]});
+    let same = json!({"op": "isel", "ranges": {}});
+    let cases = [
+        ("time", 0, &same, &same),
+        ("time", 2, &crop, &smooth),
+        ("time", 1, &json!({"op": "cumsum", "dim": "time"}), &crop),
+        ("lat", 2, &same, &json!({"op": "mean", "dims": ["time"]})),
+        ("lon", 0, &smooth, &crop),
+    ];
+    for (dim, output, before, after) in cases {
+        let steps = json!([
+            before,
+            {"op": "count", "dims": [dim]},
+            {"op": "astype", "dtype": "float32"},
+            {"op": "recall", "step": 0},
+            leaky_store(dim, output),
+            after,
+        ]);
+        lab.compute(&source, &steps, "b").await;
+    }
+}
+
+#[tokio::test]
 async fn a_failure_names_the_place_and_the_labels_and_commits_nothing() {
     let (lab, mut array) = (Lab::start(&format!("--nodes 5 {SMALL_BRICKS}")).await, sea(1));
     let hours = (0..128).map(|day| f64::from(24 * day)).collect();

@@ -4,6 +4,7 @@ mod cells;
 mod gather;
 mod generate;
 mod map;
+mod product;
 mod reduce;
 mod scan;
 mod scan_model;

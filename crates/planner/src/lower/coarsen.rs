@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use halocline_core::{Action, Blocks, Coarsen, Cut, DType, Fold, Index, Pick, Result, ensure};
+use halocline_core::{
+    Action, Blocks, Coarsen, Cut, DType, Finer, Fold, Index, Pick, Result, ensure,
+};
 
 use super::{
     Lowering,
@@ -88,7 +90,7 @@ impl Lowering<'_> {
         }
         let shift = Vec::from_iter(cells.start().iter().zip(&windows).map(|(x, it)| x * (it - 1)));
         let (blocks, domain) = (Blocks { fold, min_count, windows, chunks }, cells.plus(&shift));
-        let results = blocks.makes(&domain);
+        let results = Finer(&blocks.windows).makes(&domain);
         let cuts = grids::coarser(layout, &blocks, &results);
 
         let is_stored = below.iter().zip(actions()).all(|(&id, action)| {

@@ -5,12 +5,15 @@ mod broadcast;
 mod cells;
 mod coarsen;
 mod coordinates;
+mod dot;
 mod expect;
 mod functions;
 mod integrals;
 mod interpolate;
+mod joined;
 mod lines;
 mod named;
+mod recur;
 mod reductions;
 mod regrid;
 mod relabel;
@@ -137,6 +140,7 @@ pub fn used_by(step: &Step) -> Vec<usize> {
     };
     let listed = match step {
         Step::Apply(Apply { others, .. }) | Step::Concat { others, .. } => others.iter().collect(),
+        Step::Dot(dot) => vec![&dot.other],
         Step::Run(run) => run.others.iter().collect(),
         Step::Bins(bins) => bins.keys.iter().map(|key| &key.of).collect(),
         Step::Transform(transform) => vec![&transform.target_data],
@@ -241,6 +245,7 @@ impl Lowering<'_> {
         match step {
             Step::Apply(apply) => self.apply(&input, apply),
             Step::Run(run) => self.run(input, run),
+            Step::Dot(dot) => self.dot(&input, dot),
             Step::Isin { values } => self.isin(input, values),
             Step::Coordinate { name } => self.coordinate(&input, name),
             Step::Positions {} => self.positions(input),

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use halocline_core::{
-    Action, Cut, DType, Edge, Function, Index, LineKind, Lines, Reach, Region, Result, Ruler, Run,
-    RunProgram, StencilKind, ensure, error, limits,
+    Action, Cut, DType, Digest, Edge, Function, Index, LineKind, Lines, Reach, Region, Result,
+    Ruler, Run, RunProgram, StencilKind, ensure, error, limits,
 };
 use halocline_formats::counts_time;
 use halocline_program::{Interpreter, LANES, Parameter, Program};
@@ -12,6 +12,7 @@ use halocline_program::{Interpreter, LANES, Parameter, Program};
 use super::{
     Lowering,
     broadcast::{Argument, Term},
+    joined::Joined,
     regrid::Axis,
 };
 use crate::{
@@ -29,10 +30,10 @@ const RULERS_BYTES: u64 = 1 << 20;
 const BYTES_TO_VERIFY: u64 = 40;
 
 /// A step, its verified program, and what it gives each of that program's inputs.
-struct Call<'a> {
-    step: &'a RunProgram,
-    program: Arc<Program>,
-    arguments: Vec<Argument>,
+pub(super) struct Call<'a> {
+    pub step: &'a RunProgram,
+    pub program: Arc<Program>,
+    pub arguments: Vec<Argument>,
 }
 
 impl Lowering<'_> {
@@ -56,28 +57,38 @@ impl Lowering<'_> {
         if let Some(dim) = step.sizes.keys().find(|dim| !program.dims.contains(dim)) {
             return Err(error!(Invalid, "{dim:?} has a size, but is no core dimension"));
         }
+        if let Some(dim) = step.trailing.iter().find(|dim| !step.edges.contains_key(*dim)) {
+            return Err(error!(Invalid, "{dim:?} is trailing, but has no window"));
+        }
         let call = Call { step, program, arguments };
-        let mut result = match (step.edges.is_empty(), call.program.dims.is_empty()) {
-            (false, _) => self.run_on_windows(&call)?,
-            (true, true) => self.run_on_cells(&call)?,
-            (true, false) => self.run_on_lines(&call)?,
+        let mut result = match &step.recur {
+            Some(recurrence) => self.run_along(&call, recurrence)?,
+            None if !step.edges.is_empty() => self.run_on_windows(&call)?,
+            None if call.program.dims.is_empty() => {
+                self.run_on_cells(&call, |_, run| Ok(Action::Run(run)))?
+            }
+            None => self.run_on_lines(&call)?,
         };
         result.labels.attrs = Arc::default();
         Ok(result)
     }
 
-    fn run_on_cells(&mut self, call: &Call) -> Result<Value> {
+    pub(super) fn run_on_cells(
+        &mut self,
+        call: &Call,
+        action: impl FnOnce(&Value, Run) -> Result<Action>,
+    ) -> Result<Value> {
         let (first, others) =
             (call.arrays().next().expect("there is an input"), &call.arguments[1..]);
         let (value, mut terms) = self.broadcast_all(first, &Vec::from_iter(others))?;
         value.stored("be the only input of a function")?;
         terms.insert(0, Term::Cells(value.operator));
-        let run = call.run(Vec::new(), LANES, self.rulers_of(&value))?;
+        let action = action(&value, call.run(Vec::new(), LANES, self.rulers_of(&value))?)?;
         let mut frame = value.frame(&mut self.graph);
         let inputs = terms.into_iter().zip(&call.program.inputs);
         let inputs = inputs.map(|(term, input)| frame.convert(term, input.kind.dtype()));
         let inputs: Vec<_> = inputs.collect::<Result<_>>()?;
-        let operator = frame.add(Action::Run(run), &inputs, call.output().kind.dtype())?;
+        let operator = frame.add(action, &inputs, call.output().kind.dtype())?;
         Ok(value.with(&self.graph, operator))
     }
 
@@ -104,7 +115,9 @@ impl Lowering<'_> {
 
         let value = call.arrays().next().expect("there is an input").clone();
         let reach = |dim: &str| {
-            let (before, periodic) = (sizes[dim] / 2, edges[dim] == Edge::Periodic);
+            let is_trailing = call.step.trailing.iter().any(|it| it == dim);
+            let before = if is_trailing { sizes[dim] - 1 } else { sizes[dim] / 2 };
+            let periodic = edges[dim] == Edge::Periodic;
             Ok((
                 Reach { axis: value.along(dim)?, before, after: sizes[dim] - 1 - before, periodic },
                 edges[dim],
@@ -125,32 +138,71 @@ impl Lowering<'_> {
     /// and the output's, end at its last axis, so no input is repeated along another's.
     fn run_on_lines(&mut self, call: &Call) -> Result<Value> {
         let (sizes, across) = (call.sizes()?, call.across()?);
+        let (joined, labels) =
+            (Joined::of(&call.program, &sizes, call.step.output)?, call.labels(&across)?);
+        let given = call.arguments.iter().map(|argument| match argument {
+            Argument::Number(number) => Err(number.to_string()),
+            Argument::Array(it) => Ok((it.operator, &it.schema)),
+        });
+        let Program { dims, .. } = &*call.program;
+        let name = (call.program.key(), dims, &sizes, &joined.outputs, Vec::from_iter(given));
+        let name = Digest::of_value(&name);
+        let operator = match self.graph.calls.get(&name) {
+            Some(&operator) => operator,
+            None => self.on_lines(call, (&sizes, &across), &joined, &labels)?,
+        };
+        self.graph.calls.insert(name, operator);
+
+        let made = &self.graph.operators[operator].wanted;
+        let (made, grid) =
+            (made.with(made.rank() - 1, joined.own.clone()), self.graph.grids[operator]);
+        let own = call.output().dims.iter().map(|&dim| call.axis(&dims[dim], sizes[dim]));
+        let first = call.arrays().next().expect("there is an input").clone();
+        let results =
+            Value { grid, uncut: made.clone(), labels, ..first }.with(&self.graph, operator);
+        let placed = self.placed(call, results, made, [across, own.collect()])?;
+        let own = joined.part(
+            placed.frame(&mut self.graph),
+            placed.operator,
+            call.output().kind.dtype(),
+        )?;
+        Ok(placed.with(&self.graph, own))
+    }
+
+    /// The operator that runs the program, and has the `joined` outputs.
+    fn on_lines(
+        &mut self,
+        call: &Call,
+        (sizes, across): (&[u64], &[Axis]),
+        joined: &Joined,
+        labels: &Described,
+    ) -> Result<Id> {
         let lengths = |it: &Parameter| Vec::from_iter(it.dims.iter().map(|&dim| sizes[dim]));
-        let parameters = || call.program.inputs.iter().chain([call.output()]);
-        let line_rank = parameters().map(|it| it.dims.len()).fold(1, usize::max);
+        let shapes = || call.program.inputs.iter().map(lengths).chain([joined.shape.clone()]);
+        let line_rank = shapes().map(|it| it.len()).fold(1, usize::max);
         let (face_rank, most) = (across.len().max(1), limits::DIMS);
         ensure!(
             face_rank + line_rank <= most,
             Invalid,
             "the result would need over {most} dimensions"
         );
-        let region = |it: &Parameter| -> Region {
+        let region = |shape: Vec<u64>| -> Region {
             let face = across
                 .iter()
                 .map(|axis| axis.cells.clone())
                 .chain((across.len()..face_rank).map(|_| 0..1));
-            let line = (it.dims.len()..line_rank).map(|_| 1).chain(lengths(it));
+            let line = (shape.len()..line_rank).map(|_| 1).chain(shape);
             face.chain(line.map(|len| 0..len)).collect()
         };
-        let cells = |it: &Parameter| lengths(it).into_iter().fold(1, u64::saturating_mul);
-        super::lines::check_line(call.program.inputs.iter().map(cells).fold(1, u64::max))?;
-        let (count, most) = (cells(call.output()), limits::LINE_RESULTS);
-        ensure!(count <= most, Invalid, "a line has at most {most} results, not {count}");
-        let made = region(call.output());
-        let all = parameters().map(region).fold(made.clone(), |all, it| all.hull(&it));
-        let longest = parameters().map(cells).fold(1, u64::max);
+        let cells = |shape: Vec<u64>| shape.into_iter().fold(1, u64::saturating_mul);
+        super::lines::check_line(
+            call.program.inputs.iter().map(lengths).map(cells).fold(1, u64::max),
+        )?;
+        let (made, count) = (region(joined.shape.clone()), cells(joined.shape.clone()));
+        let all = shapes().map(region).fold(made.clone(), |all, it| all.hull(&it));
+        let longest = shapes().map(cells).fold(1, u64::max);
 
-        let (arrays, lead, mut cuts) = self.in_columns(call, &across, [longest, count])?;
+        let (arrays, lead, mut cuts) = self.in_columns(call, across, [longest, count])?;
         cuts.resize(face_rank, Cut { chunk: 1, brick: 1, tile: 1 });
         let lines =
             cuts.iter().zip(all.shape()).map(|(cut, len)| cut.tile.min(len)).product::<u64>();
@@ -163,29 +215,23 @@ impl Lowering<'_> {
         ));
         let (mut arrays, mut inputs) = (arrays.into_iter(), Vec::new());
         for (argument, input) in call.arguments.iter().zip(&call.program.inputs) {
-            let mut frame = Frame { graph: &mut self.graph, grid, region: region(input) };
+            let mut frame = Frame { graph: &mut self.graph, grid, region: region(lengths(input)) };
             let term = match argument {
                 Argument::Number(number) => Term::Number(*number),
                 Argument::Array(_) => {
                     let array = arrays.next().expect("each array has been put in columns");
-                    Term::Cells(spread(&mut frame, &array, &across, &call.core_dims(input))?)
+                    Term::Cells(spread(&mut frame, &array, across, &call.core_dims(input))?)
                 }
             };
             inputs.push(frame.convert(term, input.kind.dtype())?);
         }
 
-        let labels = call.labels(&across)?;
         let rulers =
-            self.rulers(&labels, across.iter().map(|it| it.dim.clone()).enumerate().collect());
-        let kind = LineKind::Run(call.run(sizes.clone(), lines as usize, rulers)?);
+            self.rulers(labels, across.iter().map(|it| it.dim.clone()).enumerate().collect());
+        let run = call.run(sizes.into(), lines as usize, rulers)?;
+        let kind = LineKind::Run(Run { outputs: joined.outputs.clone(), ..run });
         let action = Action::Lines(Lines { kind, results: made.shape()[face_rank..].into() });
-        let mut frame = Frame { graph: &mut self.graph, grid, region: all };
-        let operator = frame.add(action, &inputs, call.output().kind.dtype())?;
-        let own =
-            call.output().dims.iter().map(|&dim| call.axis(&call.program.dims[dim], sizes[dim]));
-        let results =
-            Value { grid, uncut: made.clone(), labels, ..lead }.with(&self.graph, operator);
-        self.placed(call, results, made, [across.clone(), own.collect()])
+        Frame { graph: &mut self.graph, grid, region: all }.add(action, &inputs, joined.dtype)
     }
 
     /// The arrays, each stored with narrower tiles first if its lines would bring too much else with
@@ -364,8 +410,9 @@ impl Call<'_> {
         let interpreter = Interpreter::new(self.program.clone(), &sizes)?.with_most_lanes(lanes);
         let program: Arc<str> = self.step.program.to_string().into();
         let memory_bytes = interpreter.memory_bytes() + BYTES_TO_VERIFY * program.len() as u64;
-        let (key, cost, output) = (self.program.key(), self.program.cost(), self.step.output);
-        Ok(Run { program, key, sizes, output, lanes, memory_bytes, cost, rulers })
+        let (key, cost, outputs) =
+            (self.program.key(), self.program.cost(), vec![self.step.output]);
+        Ok(Run { program, key, sizes, outputs, lanes, memory_bytes, cost, rulers })
     }
 }
 

@@ -76,6 +76,7 @@ pub fn kept_by(step: &Step) -> Sense {
         Apply(it) => of_function(&it.function),
         Astype { dtype } if *dtype != DType::Bool => Sense::Digits,
         Run(_)
+        | Dot(_)
         | Astype { .. }
         | RollingVar(_)
         | Var(_)

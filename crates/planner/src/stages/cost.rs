@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use halocline_core::{Action, DType, Function, Operator, Reach, StencilKind, Table};
+use halocline_core::{Action, DType, Function, Operator, Reach, Recur, StencilKind, Table};
 use halocline_kernels::Named;
 
 use super::{can_overflow, traffic};
@@ -29,6 +29,8 @@ const SCAN: f64 = 1.0;
 const PASS: f64 = 1.0;
 /// One weight of a stencil.
 const TAP: f64 = 0.25;
+/// One term of a matrix product.
+const TERM: f64 = 0.03;
 
 /// One operator's costs, over all the cells that are wanted of it.
 #[derive(Clone, Copy, Default)]
@@ -100,7 +102,8 @@ fn each_cell(operator: &Operator) -> f64 {
             _ => MAP,
         },
         Action::Chain(_) => unreachable!("chains are made once stages are cut"),
-        Action::Run(run) => run.cost as f64,
+        Action::Product(_) => TERM,
+        Action::Run(run) | Action::Recur(Recur { run, .. }) => run.cost as f64,
         Action::Scan(_) | Action::Reduce(_) | Action::Lines(_) | Action::Blocks(_) => SCAN,
         Action::Stencil(stencil) => match &stencil.kind {
             StencilKind::Smooth { .. } => {

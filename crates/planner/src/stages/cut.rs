@@ -75,7 +75,10 @@ impl Cut<'_> {
     /// Whether one stage cannot have all these exchanges.
     fn are_too_many(&self, exchanges: &[Id]) -> bool {
         let held = exchanges.iter().map(|&id| self.model.0[id].held).fold(0, u64::saturating_add);
-        exchanges.len() > if held > USUAL_HELD { 1 } else { EXCHANGES }
+        // Nothing else may wait for a chain of states, or hold one up.
+        let is_chain = |id: &Id| matches!(self.operators[id].action, Action::Recur(_));
+        exchanges.len()
+            > if held > USUAL_HELD || exchanges.iter().any(is_chain) { 1 } else { EXCHANGES }
     }
 
     /// The result, what is gathered, sums that can overflow, and reductions below other exchanges.

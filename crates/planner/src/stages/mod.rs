@@ -119,9 +119,9 @@ fn check_heavy(operators: usize) -> Result<()> {
 fn finer(graph: &Graph, operators: &BTreeMap<Id, Operator>) -> BTreeMap<Id, Vec<u64>> {
     let mut finer = BTreeMap::new();
     for Operator { action, inputs, .. } in operators.values() {
-        if let Action::Blocks(blocks) = action {
-            let below = graph.elementwise_below(inputs[0]).into_iter();
-            finer.extend(below.map(|id| (id, blocks.windows.clone())));
+        if let Some(blocks) = action.finer() {
+            let below = inputs.iter().flat_map(|&input| graph.elementwise_below(input));
+            finer.extend(below.map(|id| (id, blocks.0.to_vec())));
         }
     }
     finer

@@ -1,8 +1,8 @@
 //! What an operator needs of other bricks, estimated from one whole brick.
 
 use halocline_core::{
-    Action, Cut, Layout, Operator, Reach, Region, Result, Scan, ScanKind, Stencil, StencilKind,
-    Table, ensure, limits,
+    Action, Cut, Layout, Operator, Reach, Recur, Region, Result, Scan, ScanKind, Stencil,
+    StencilKind, Table, ensure, limits,
 };
 
 use crate::graph::Graph;
@@ -106,6 +106,9 @@ pub fn held_bytes(operator: &Operator, cuts: &[Cut]) -> u64 {
             // With its carry comes its own total, or that of the piece before it.
             2 * brick(cuts, &reads).with(axis, 0..1).cells() * size
         }
+        Action::Recur(Recur { axis, state_bytes, .. }) => {
+            2 * brick(cuts, &reads).with(axis, 0..1).cells() * state_bytes
+        }
         // Results count for half, since no total or boundary is made from them.
         Action::Reduce(_) => brick(cuts, &operator.wanted).cells() * size / 2,
         _ => 0,
@@ -118,7 +121,7 @@ pub fn summarised(operator: &Operator, layout: &Layout) -> f64 {
     let bricks = layout.positions(&reads);
     let edges = |axis| 1.0 - 1.0 / bricks.len(axis) as f64;
     match &operator.action {
-        Action::Scan(scan) => edges(scan.axis),
+        Action::Scan(Scan { axis, .. }) | Action::Recur(Recur { axis, .. }) => edges(*axis),
         Action::Reduce(reduce) => edges(reduce.axis),
         Action::Stencil(stencil) => {
             let inside = |&Reach { axis, before, after, .. }: &Reach| {
@@ -141,6 +144,7 @@ pub fn bytes_sent(operator: &Operator, input: usize, layout: &Layout) -> f64 {
     match &operator.action {
         // A total goes up the tree, and a carry comes down.
         Action::Scan(scan) => faces(scan.axis) * 2.0 * TOTAL_BYTES,
+        Action::Recur(recur) => faces(recur.axis) * recur.state_bytes as f64,
         Action::Reduce(reduce) => {
             let groups = operator.wanted.len(reduce.axis).min(layout.cuts[reduce.axis].brick);
             faces(reduce.axis) * groups as f64 * TOTAL_BYTES

@@ -67,11 +67,8 @@ fn check(Calculation { formulas, output, labels, .. }: &Calculation, sources: &[
             }
             for &input in &operator.inputs {
                 let own = &operators[..place][input];
-                let reads = if operator.run().is_some() {
-                    operator.reads_of(own)
-                } else {
-                    operator.reads()
-                };
+                let is_uneven = operator.run().is_some() || operator.action.finer().is_some();
+                let reads = if is_uneven { operator.reads_of(own) } else { operator.reads() };
                 assert!(own.wanted.contains(&reads));
                 is_exchanged[input] |= operator.exchanges() || is_exchanged[place];
             }
@@ -97,12 +94,16 @@ fn check(Calculation { formulas, output, labels, .. }: &Calculation, sources: &[
                     );
                 }
                 Action::Reduce(_) => assert!(!is_exchanged[place]),
-                Action::Scan(_) | Action::Stencil(_) | Action::Run(_) | Action::Chain(_) => {}
-                Action::Blocks(_) => {
+                Action::Scan(_)
+                | Action::Stencil(_)
+                | Action::Chain(_)
+                | Action::Run(_)
+                | Action::Recur(_) => {}
+                Action::Blocks(_) | Action::Product(_) => {
                     for finer in formulas[stage].in_pass(&operator.inputs) {
                         let Operator { action, wanted, .. } = &operators[finer];
                         assert!(matches!(action, Action::Gather(_) | Action::Map(_)));
-                        assert_eq!(*wanted, operator.reads());
+                        assert_eq!(*wanted, operator.reads_of(&operators[finer]));
                     }
                 }
                 Action::Lines(lines) => {

@@ -126,7 +126,8 @@ fn a_coarse_brick_is_made_where_its_cells_are() {
     let (own, root, fine) = (formula.layout.as_ref().unwrap(), formula.root(), &sources[0].layout);
     let Action::Blocks(blocks) = &root.action else { panic!("{root:?}") };
     for brick in own.bricks(&root.wanted) {
-        let taken = blocks.reads(&root.domain, &own.clip(brick, &root.wanted).unwrap());
+        let taken = halocline_core::Finer(&blocks.windows)
+            .reads(&root.domain, &own.clip(brick, &root.wanted).unwrap());
         assert_eq!(fine.shards(&taken), [own.shard_of(brick)].into());
     }
 }

@@ -28,11 +28,20 @@ pub(crate) struct Run {
     sizes: BTreeMap<String, usize>,
     #[serde(default)]
     edges: BTreeMap<String, Rule>,
+    #[serde(default)]
+    trailing: Vec<String>,
+    recur: Option<Recur>,
+}
+
+#[derive(Deserialize)]
+struct Recur {
+    dim: String,
+    states: usize,
 }
 
 impl Plan<'_> {
     pub(crate) fn run(&self, run: &Run) -> Result<Branch> {
-        let Run { program, output, others, sizes, edges } = run;
+        let Run { program, output, others, sizes, edges, recur, .. } = run;
         let (inputs, names) = (list(&program["inputs"]), list(&program["dims"]));
         let output = (*output, list(&program["outputs"]).get(*output));
         let (nth, Some(output)) = output else {
@@ -102,19 +111,33 @@ impl Plan<'_> {
             columns.push(operand.converted(&frame, dtype)?);
         }
         let lines = across.iter().map(|it| it.len as usize).product::<usize>();
-        let (sizes, mut cells) = (Vec::from_iter(core.iter().map(|it| it.len)), Vec::new());
+        let (sizes, mut cells) =
+            (Vec::from_iter(core.iter().map(|it| it.len)), Vec::<Number>::new());
+        let along = recur.as_ref().map(|it| Ok((frame(output)?, it))).transpose()?;
         for line in 0..lines {
             let of_line =
                 |all: &Vec<Number>| all.chunks(all.len() / lines).nth(line).map(Vec::from);
             let made = outputs(program, &sizes, columns.iter().filter_map(of_line).collect());
-            cells.extend(made.map_err(|_| Error::Unfit)?.remove(nth).cells);
+            let made = made.map_err(|_| Error::Unfit)?;
+            cells.extend(&made[nth].cells);
+            if let Some((frame, Recur { dim, states })) = &along {
+                let (axis, first) = (frame.axis(dim)?, columns.len() - states);
+                if frame.index(line)[axis] + 1 < frame.shape[axis] {
+                    for (column, state) in columns[first..].iter_mut().zip(&made) {
+                        column[line + frame.stride(axis)] = state.cells[0];
+                    }
+                }
+            }
         }
         let array = frame(output)?.with_cells(dtype_of(&output["type"]), &cells);
         let cut = cut.into_iter().filter(|dim| array.dims.contains(dim)).collect();
         Ok(Branch { array, is_stored: true, cut })
     }
 
-    fn run_on_windows(&self, Run { program, output, sizes, edges, .. }: &Run) -> Result<Branch> {
+    fn run_on_windows(
+        &self,
+        Run { program, output, sizes, edges, trailing, .. }: &Run,
+    ) -> Result<Branch> {
         let (branch @ Branch { array, .. }, input) = (self.last()?, &program["inputs"][0]);
         let names = Vec::from_iter(list(&program["dims"]).iter().filter_map(Value::as_str));
         let own = Vec::from_iter(list(&input["dims"]).iter().map(|dim| names[place(dim)]));
@@ -131,7 +154,7 @@ impl Plan<'_> {
             for (mut tap, x) in
                 earlier.iter().flat_map(|tap| (0..len).map(move |x| (tap.clone(), x)))
             {
-                tap[axis] = x - len / 2;
+                tap[axis] = x - if trailing.iter().any(|it| it == dim) { len - 1 } else { len / 2 };
                 taps.push(tap);
             }
         }

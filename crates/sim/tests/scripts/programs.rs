@@ -1,11 +1,16 @@
 //! A user's program that fails, or is slow, is no fault of any node.
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
+
 use halocline_catalog::JobState;
 use halocline_core::ErrorKind;
 use halocline_sim::{Cluster, Setup, suspects};
 use serde_json::{Value, json};
 
-use crate::{committed, play};
+use crate::{committed, derive, on_reached, play};
 
 /// It counts to `turns` for each cell or line, and then fails unless the first value is under `most`.
 fn counting(dims: &[&str], turns: u64, most: f64) -> Value {
@@ -23,6 +28,48 @@ fn counting(dims: &[&str], turns: u64, most: f64) -> Value {
             ["store", ["output", 0], ["int64", 0], ["add", first, ["cast", "float64", ["get", 0]]]],
         ],
     }}])
+}
+
+/// The same as a step along time, whose state is a sum that shrinks.
+fn recurring(turns: u64, most: f64) -> Value {
+    let (mut steps, state) =
+        (counting(&[], turns, most), json!(["load", ["input", 1], ["int64", 0]]));
+    let step = &mut steps[0];
+    (step["others"], step["recur"]) = (json!([0.5]), json!({"dim": "time", "states": 1}));
+    step["program"]["inputs"] = json!([{"type": "float64"}, {"type": "float64"}]);
+    let result = &mut step["program"]["body"][3][3];
+    *result = json!(["add", result.take(), ["multiply", state, ["float64", 0.99]]]);
+    steps
+}
+
+#[test]
+fn a_step_with_states_ends_as_it_should_if_two_nodes_are_lost_while_states_are_handed_on() {
+    for seed in 0..6 {
+        let cluster = Cluster::new(Setup::new(seed));
+        play(&cluster, async |client, source| {
+            let losses = Arc::new(AtomicU64::new(0));
+            let count = losses.clone();
+            on_reached(&cluster, move |machine, point| {
+                let is_due = |nth| [seed, seed + 2].contains(&nth);
+                if point == "total.before_send" && is_due(count.fetch_add(1, Relaxed)) {
+                    machine.crash();
+                }
+            });
+            derive(client, &source, &recurring(3000, 2.0)).await;
+            assert!(losses.load(Relaxed) > seed + 2, "the states should cross between nodes");
+
+            let failing = client.derive(&source, &recurring(3000, 0.97), "c").await.unwrap();
+            let JobState::Failed { error, .. } = client.wait(&failing).await.state else {
+                panic!()
+            };
+            assert_eq!(error.kind, ErrorKind::Invalid, "{error}");
+            assert!(error.message.contains("count, line 9: too much, at "), "{error}");
+            assert!(suspects(client).await.is_empty());
+            (0..cluster.machines.len())
+                .filter(|&it| cluster.machines[it].is_down())
+                .for_each(|it| cluster.boot(it));
+        });
+    }
 }
 
 #[test]

@@ -184,6 +184,7 @@ fn reads_twice(formula: &Formula, layout: &Layout) -> bool {
     let is_narrow = positions.with(time, 0..1).cells() < layout.shards(cells).len() as u64;
     formula.operators.iter().any(|it| match it.action {
         Action::Scan(scan) => positions.len(scan.axis) > 1 && (scan.axis != time || is_narrow),
+        Action::Recur(ref recur) => positions.len(recur.axis) > 1,
         _ => false,
     })
 }

@@ -29,13 +29,15 @@ pub fn input_bytes(
             | Action::Chain(_)
             | Action::Run(_)
             | Action::Lines(_)
-            | Action::Blocks(_) => 0,
+            | Action::Blocks(_)
+            | Action::Product(_) => 0,
             Action::Gather(gather) => tables.input_bytes(gather, &cells, dtype.size() as u64),
             Action::Scan(scan) => {
                 // A piece of a chunk needs a seed as well as a carry.
                 let partials = plan.layout().cuts[scan.axis].pieces().min(2);
                 cells.cells() / cells.len(scan.axis) * partials * CARRY_CELL_BYTES + totals()?
             }
+            Action::Recur(recur) => cells.cells() / cells.len(recur.axis) * 2 * recur.state_bytes,
             Action::Stencil(stencil) => {
                 let mut margin = stencil.window(domain, &cells).outer.cells() - cells.cells();
                 if matches!(stencil.kind, StencilKind::Shift { .. }) {
@@ -45,6 +47,8 @@ pub fn input_bytes(
             }
             Action::Reduce(_) => cells.cells() * dtype.size() as u64 + totals()?,
         };
+        let on_grid = plan.formula().blocks_above(operator).map_or(operator, |(above, _)| above);
+        let cells = plan.cells_made(on_grid, brick).ok()?;
         Some(supplied + plan.layout().tiling(&cells).positions().cells() * STEP_BYTES)
     };
     plan.formula().in_pass(goals).into_iter().filter_map(bytes).sum()

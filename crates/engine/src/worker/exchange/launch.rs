@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use halocline_core::{Action, BrickId, DType, Layout, Region, Result, Scan};
+use halocline_core::{Action, BrickId, Course, DType, Layout, Region, Result};
 use halocline_pass::{Builder, Demand, FinishedScan, Goal, Input, Pass, ScanStart};
 
 use super::{
@@ -91,12 +91,14 @@ impl Exchange {
                     | Action::Chain(_)
                     | Action::Run(_)
                     | Action::Lines(_)
-                    | Action::Blocks(_),
+                    | Action::Blocks(_)
+                    | Action::Product(_),
                     _,
                 ) => Input::Nothing,
-                (Action::Scan(scan), Supplied::Carry(carry)) => {
+                (action, Supplied::Carry(carry)) => {
+                    let course = action.course().expect("only a scan has a carry");
                     let carry = ScanOperator::new(self, operator).fill_in(brick, carry).await?;
-                    Input::Scan(launch.scan(operator, *scan, carry, &cells, &demand).await)
+                    Input::Scan(launch.scan(operator, course, carry, &cells, &demand).await)
                 }
                 (Action::Stencil(_), Supplied::Halos(halos)) => {
                     Input::Halos(launch.halos(operator, halos, &demand).await?)
@@ -133,7 +135,7 @@ impl Launch<'_> {
     async fn scan(
         &self,
         operator: usize,
-        scan: Scan,
+        scan: Course,
         carry: Carry,
         cells: &Region,
         demand: &Demand,

@@ -47,11 +47,16 @@ impl Losses {
             | Action::Chain(_)
             | Action::Run(_)
             | Action::Lines(_)
-            | Action::Blocks(_) => false,
-            Action::Scan(scan) => self.first_without_total(operator, brick)?.is_some_and(|first| {
-                let [first, own] = [first, brick].map(|it| plan.layout().position(it)[scan.axis]);
-                if scan.reverse { first > own } else { first < own }
-            }),
+            | Action::Blocks(_)
+            | Action::Product(_) => false,
+            Action::Scan(_) | Action::Recur(_) => {
+                self.first_without_total(operator, brick)?.is_some_and(|first| {
+                    let scan = this.action.course().expect("it has one");
+                    let [first, own] =
+                        [first, brick].map(|it| plan.layout().position(it)[scan.axis]);
+                    if scan.reverse { first > own } else { first < own }
+                })
+            }
             Action::Stencil(stencil) => {
                 let cells = plan.cells_made(operator, brick)?;
                 remembered(&self.halos, (operator, brick), || {

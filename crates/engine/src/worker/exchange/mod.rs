@@ -197,8 +197,9 @@ impl Exchange {
             | Action::Chain(_)
             | Action::Run(_)
             | Action::Lines(_)
-            | Action::Blocks(_) => Supplied::Nothing,
-            Action::Scan(_) => {
+            | Action::Blocks(_)
+            | Action::Product(_) => Supplied::Nothing,
+            Action::Scan(_) | Action::Recur(_) => {
                 Supplied::Carry(ScanOperator::new(self, operator).carry(brick, halos).await?)
             }
             Action::Stencil(_) => {

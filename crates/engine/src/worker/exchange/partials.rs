@@ -52,6 +52,11 @@ pub fn dtype(plan: &FormulaPlan, operator: usize, term: Term) -> DType {
         (Action::Reduce(Reduce { fold: ReduceKind::Min | ReduceKind::Max, .. }), _) => this.dtype,
         (Action::Scan(scan), _) if !scan.kind.only_moves() => DType::Float64,
         (Action::Reduce(_), _) => DType::Float64,
+        (Action::Recur(recur), _) => match recur.state_bytes % 8 {
+            0 => DType::Float64,
+            4 => DType::Float32,
+            _ => DType::UInt8,
+        },
         _ => this.dtype,
     }
 }

@@ -9,7 +9,7 @@ use std::{
     task::{Context, Poll},
 };
 
-use halocline_core::{Layout, Reduce, Region, Result, error};
+use halocline_core::{Action, Layout, Product, Reduce, Region, Result, error};
 use halocline_kernels::{Reducer, Tally};
 use halocline_pass::Pass;
 
@@ -82,7 +82,9 @@ pub fn divide(
     let most_cells = if is_local { COLUMN_CELLS } else { PORTION_CELLS };
     let most_groups = (most_cells / cross_section).max(PORTION_TILES * layout.cuts[axis].tile);
     let groups_each = cells.len(axis).div_ceil(cells.len(axis).div_ceil(most_groups));
-    let lanes_each = (PORTION_CELLS / (cross_section * groups_each)).max(1) as usize;
+    let is_product = matches!(plan.formula().input_of(operator).action, Action::Product(_));
+    let most_results = if is_product { Product::RESULTS } else { PORTION_CELLS };
+    let lanes_each = (most_results / (cross_section * groups_each)).max(1) as usize;
     let least_lanes = LEAST_CHAINED_CELLS.div_ceil(cross_section * layout.cuts[axis].brick);
     let chained = lanes.len().div_ceil(chains_a_column(layout, &this.reads(), axis));
     let (lanes_each, origin) =

@@ -6,7 +6,7 @@ use futures::{
     FutureExt, TryFutureExt,
     future::{OptionFuture, join, try_join_all},
 };
-use halocline_core::{Action, BrickId, Counter, Digest, Result, error};
+use halocline_core::{BrickId, Counter, Digest, Result, error};
 use halocline_pass::Goal;
 
 use super::{
@@ -21,7 +21,7 @@ use crate::{
     worker::inputs::{BrickInputs, Carry, Supplied},
 };
 
-/// One scan of a run's formula.
+/// One scan of a run's formula, or a user's step with states.
 pub struct ScanOperator<'a> {
     exchange: &'a Arc<Exchange>,
     operator: usize,
@@ -30,7 +30,7 @@ pub struct ScanOperator<'a> {
 
 impl<'a> ScanOperator<'a> {
     pub fn new(exchange: &'a Arc<Exchange>, operator: usize) -> Self {
-        let Action::Scan(scan) = exchange.plan.operator(operator).action else {
+        let Some(scan) = exchange.plan.operator(operator).action.course() else {
             panic!("operator {operator} is not a scan")
         };
         Self { exchange, operator, axis: scan.axis }

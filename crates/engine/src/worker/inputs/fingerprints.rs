@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use halocline_core::{Action, Digest, Operator, Region, Result, Scan, Stencil};
+use halocline_core::{Action, Course, Digest, Operator, Region, Result, Stencil};
 use halocline_kernels::tile;
 use halocline_store::Contents;
 
@@ -71,13 +71,13 @@ impl BrickFingerprints {
             (Action::Map(_) | Action::Chain(_) | Action::Run(_), _) => {
                 spans.iter().map(|times| self.hash_inputs(this, times)).collect()
             }
-            (Action::Scan(scan), Supplied::Carry(carry)) if scan.axis == time => {
-                self.along_time(inputs, operator, *scan, carry, &spans)
-            }
-            (Action::Scan(scan), Supplied::Carry(carry)) => {
-                let lanes = plan.layout().tiling(cells).positions().with(scan.axis, 0..1);
-                self.across_time(this, &lanes, time, carry, &spans)
-            }
+            (action, Supplied::Carry(carry)) => match action.course().expect("it is a scan") {
+                scan if scan.axis == time => self.along_time(inputs, operator, scan, carry, &spans),
+                scan => {
+                    let lanes = plan.layout().tiling(cells).positions().with(scan.axis, 0..1);
+                    self.across_time(this, &lanes, time, carry, &spans)
+                }
+            },
             (Action::Stencil(stencil), Supplied::Halos(halos)) => {
                 slabs.map(|slab| self.around(this, stencil, halos, &slab, time)).collect()
             }
@@ -104,7 +104,7 @@ impl BrickFingerprints {
         &mut self,
         inputs: &BrickInputs,
         operator: usize,
-        scan: Scan,
+        scan: Course,
         carry: &Carry,
         spans: &[Range<u64>],
     ) -> Vec<Digest> {

@@ -138,10 +138,14 @@ impl BrickInputs {
                 | Action::Chain(_)
                 | Action::Run(_)
                 | Action::Lines(_)
-                | Action::Blocks(_),
+                | Action::Blocks(_)
+                | Action::Product(_),
                 Supplied::Nothing,
             ) => Digest::default(),
-            (Action::Scan(_), Supplied::Carry(Carry { carry, seed, is_isolated, .. })) => {
+            (
+                Action::Scan(_) | Action::Recur(_),
+                Supplied::Carry(Carry { carry, seed, is_isolated, .. }),
+            ) => {
                 let hashes = [carry, seed].map(|it| it.as_ref().map(Partial::key));
                 Digest::of_value(&(hashes, is_isolated))
             }

@@ -35,11 +35,9 @@ impl FormulaPlan {
         ensure!(depths.iter().all(|&it| it < DEPTHS), Invalid, "a stage has too many exchanges");
         let outlines = formula.operators.iter().map(Operator::outline).collect();
         let mut feeds_exchange = vec![false; formula.operators.len()];
-        for (place, Operator { action, inputs, .. }) in formula.operators.iter().enumerate().rev() {
-            let exchanges =
-                matches!(action, Action::Scan(_) | Action::Stencil(_) | Action::Reduce(_));
-            if exchanges || feeds_exchange[place] {
-                inputs.iter().for_each(|&input| feeds_exchange[input] = true);
+        for (place, operator) in formula.operators.iter().enumerate().rev() {
+            if operator.exchanges() || feeds_exchange[place] {
+                operator.inputs.iter().for_each(|&input| feeds_exchange[input] = true);
             }
         }
         let group_leaves =
@@ -85,10 +83,14 @@ impl FormulaPlan {
     /// The cells of a brick that an operator makes. A scan goes through all that it reads.
     pub fn cells_made(&self, operator: usize, brick: BrickId) -> Result<Region> {
         if let Some((above, blocks)) = self.formula.blocks_above(operator) {
-            return Ok(blocks.reads(&self.operator(above).domain, &self.cells_made(above, brick)?));
+            return Ok(
+                blocks.reads(&self.operator(operator).domain, &self.cells_made(above, brick)?)
+            );
         }
         match self.operator(operator) {
-            Operator { action: Action::Scan(_), .. } => self.cells_read(operator, brick),
+            Operator { action: Action::Scan(_) | Action::Recur(_), .. } => {
+                self.cells_read(operator, brick)
+            }
             Operator { wanted, .. } => {
                 self.layout().clip(brick, wanted).ok_or_else(|| unused(brick))
             }

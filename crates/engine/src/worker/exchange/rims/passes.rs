@@ -49,7 +49,12 @@ impl<'a> RimPasses<'a> {
             }
             Action::Gather(_) | Action::Map(_) | Action::Chain(_) | Action::Run(_) => Some(true),
             Action::Scan(scan) => Some(scan.axis != axis),
-            Action::Stencil(_) | Action::Reduce(_) | Action::Lines(_) | Action::Blocks(_) => None,
+            Action::Stencil(_)
+            | Action::Reduce(_)
+            | Action::Lines(_)
+            | Action::Blocks(_)
+            | Action::Product(_)
+            | Action::Recur(_) => None,
         };
         let with_axis = |band: &Region| {
             let suits = |&axis: &usize| {
