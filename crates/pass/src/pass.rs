@@ -36,7 +36,7 @@ pub struct Pass {
     spare: Vec<Tile>,
     /// The tile of a step that has stopped, because a stored tile was not at hand or a program paused.
     unfinished: Option<Tile>,
-    /// Whether a program or a stencil has used up the caller's turn on a core.
+    /// Whether a program, a stencil or a product has used up the caller's turn on a core.
     is_paused: bool,
     finished: Vec<FinishedScan>,
 }
@@ -245,6 +245,8 @@ impl Pass {
             return Poll::Pending;
         };
         self.finished.extend(finished);
+        // One tile of a product is a whole turn's work.
+        self.is_paused |= matches!(maker, TileMaker::Product(_));
 
         if let Some(mut output) = output {
             // Kernels write NaNs in one form. Cells that are stored without meeting one may have others.

@@ -13,6 +13,7 @@
 //! While quick jobs run beside a long one, every link also [keeps its queues short](crate::Network::keep_queues_short).
 //!
 //! No size makes a job medium. It is one that has far less to do on a node than another has left.
+//! Bytes do not show what a user's function costs, so one that runs for long loses its class on the cores.
 //!
 //! A *priority window* is open while a small job or the catalog is using the disk. A disk serves
 //! requests in order, and a small job makes about twenty, one after another. If large work pauses,
@@ -49,6 +50,9 @@ pub enum Priority {
 const SMALL_BYTES: u64 = 16 << 20;
 /// A job is medium if another has this many times its work left.
 const FAR_MORE: u64 = 8;
+/// The milliseconds of users' functions on a node after which a job's turns on the cores are at best
+/// medium, and then large.
+const FUNCTION_MS: [u64; 2] = [250, 4000];
 /// A medium job gets this many times a large one's time on the cores.
 pub(crate) const MEDIUM_SHARES: u32 = 16;
 
@@ -61,6 +65,16 @@ impl Priority {
             _ if bytes <= most_left() / FAR_MORE => Self::Medium,
             _ => Self::Large,
         }
+    }
+
+    /// Its class on the cores, once users' functions have run for so many milliseconds.
+    pub(crate) fn after_functions(self, ms: u64) -> Self {
+        let best = match FUNCTION_MS.partition_point(|&most| most < ms) {
+            0 => Self::Small,
+            1 => Self::Medium,
+            _ => Self::Large,
+        };
+        self.min(if self.is_awaited() { best.awaited() } else { best })
     }
 
     /// Whether the work belongs to a medium job.

@@ -23,8 +23,6 @@ use crate::{
 
 /// Ordering this many tiles takes less time than waiting for a turn on a busy core.
 const FEW_TILES: u64 = 256;
-/// A core's output is judged in bytes, so a program's millisecond counts as what other work moves in one.
-const BYTES_A_PAUSE: u64 = 1 << 20;
 
 /// What a pass is for.
 pub enum Purpose {
@@ -78,7 +76,7 @@ impl Exchange {
         let mut builder =
             Builder::new(plan.formula().clone(), plan.layout().clone(), last, &part.cells, goal);
         let own_account = account.clone();
-        builder.on_pause(Arc::new(move || own_account.note_work(BYTES_A_PAUSE)));
+        builder.on_pause(Arc::new(move || own_account.note_pause()));
         for (operator, Part { cells, supplied, .. }) in parts.into_iter().rev() {
             let demand = builder.demand(operator, &cells);
             let input = match (&plan.operator(operator).action, supplied) {
