@@ -151,6 +151,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Translating functions](translating-functions.md) | Run the function once on symbols, keep Python's types exactly, and refuse what would differ |
 | [An independent check of functions](functions-check.md) | The translator had wrong answers, and the nodes came to no harm |
 | [Running functions](running-functions.md) | Interpret 256 lines at once, and count every limit by line |
+| [Matrix products](matrix-products.md) | A kernel of our own with one order of additions, and blocks that reductions add up |
 | [Targets](targets.md) | Each target, and how far it is met |
 | [Old bugs, tried again](regressions.md) | One, about memory, had partly come back in 0.4.0, and is fixed |
 | [Bugs](bugs/README.md) | A table of those of 0.4.0, and one file for each: who found it, its cause, its fix and its test |

@@ -18,7 +18,11 @@ would harm every user. So a function becomes a [program](../docs/operations/prog
 | Labels in errors | The formula carries them, as two values if they are evenly spaced, and up to 256 KiB otherwise | Having the coordinator look them up, which fails for labels that a step has made |
 | A slow function's work | Each pause counts as a mebibyte of the cores' output, so that the stage does not seem hung and the node does not seem slow | A new counter in every report |
 | Windows | A kind of stencil, on the frame that weights use | Shifts and a function of cells, with one exchange for each neighbour |
-| `recur` | A program of whole lines | A scan that hands its state from brick to brick. It is still needed for an append to resume by itself |
+| `recur` | A scan whose whole axis is one leaf of the tree, so the states travel as the seeds that already link a chunk's pieces. Stored totals and checkpoints then resume it, and the balance checks it | A program of whole lines, as at first. That moved every cell twice, ran two lines at once on 745,000 hours, and started from the beginning after an append |
+| `recur` in a formula | An action of its own, and the only exchange of its stage. The shortcuts for scans (local carries, rims, the queue) do not match it, which is the safe default | A kind of scan, which each of those would have had to exclude |
+| Several outputs of whole lines | One stage holds them side by side, and is the same whichever a plan takes. Other jobs link it by its key, or wait for the job that is making it. A dataset's jobs and its commit are unchanged | A job with several results, which needs a second rule for commits. Asking the client which outputs are wanted, which misses two separate calls of `submit` |
+| Several outputs of cells | Each runs the program | The same stage, which would move the cells, store every output twice, and lose the reuse after an append |
+| A slow function on a small array | After 250 ms on a node its turns are at best medium, and after 4 s large | A cost from the program, which cannot know how often a loop turns |
 
 ## Speed
 
@@ -58,9 +62,10 @@ I had not run the engine's tests after changing a type that messages hold.
 
 ## What is open
 
-- Each output is a job of its own, which runs the whole program.
+- A function of cells or windows, and a step with states, run once for each output.
+- A step with states runs four times, since one replica first makes each brick's last states. A node that stores whole columns could hand them on itself.
 - A pause is work but not progress, so an attempt ends if no brick is finished for an hour. Nothing tests that a slow function leaves small jobs their turns, or keeps its node from seeming slow.
-- A job is small by its bytes, whatever its function costs.
+- A job still enters the queue as small by its bytes, whatever its function costs.
 - An endless loop in a line of 14,600 cells has about 240 million turns, which may take minutes.
 - A pass with scratch reserves at least 40 MiB, however little it uses.
 - Whole lines are transposed by their gather, and back by the interpreter. A grid with the lines' axes first would need neither.

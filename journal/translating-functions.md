@@ -19,7 +19,7 @@ So `if axis is None`, `isinstance`, `**kwargs` and callbacks cost nothing, and t
 | Lengths | Constants allow more, such as a spectrum's length. But a saved plan must follow an append | Unknown lengths first, and constants only if that is refused |
 | `np.log(2)` | Working it out on the client is free | It is left to the nodes. Otherwise `np.log(x) == np.log(2)` could be false for 2, and the reuse key would depend on the client's processor |
 | A file that was edited after its import | `inspect.getsource` gives the new text | The text is compiled and compared with the function's own instructions. That also tells apart the lambdas of one line |
-| `recur` | A new kind of scan | A function of whole lines. A state keeps one type, so the last step of a stored result is all that a later run needs |
+| `recur` | A state whose type changes, as Python's may | A first translation finds the types that a step keeps, and a second takes the states as inputs. A state keeps one type, so the last step of a stored result is all that a later run needs |
 
 ## How it was checked
 
@@ -42,6 +42,5 @@ Translating takes 5 to 100 ms, and up to 0.5 s with a Fourier transform. Times b
 
 ## What is open
 
-- Whole jobs have not been timed against Dask, nor `recur`, which transposes its result back to the input's order.
 - A result is built in scratch and then copied to the output. Building it in place would save a pass and a line of memory.
 - `cftime` dates, `curve_fit`, splines, eigenvalues, and arithmetic on masked arrays.

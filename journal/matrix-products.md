@@ -1,0 +1,30 @@
+# Matrix products
+
+**The problem.** A Gram matrix was written as `(x * y).sum(...)`. That spreads both arrays over the product's shape, so two inputs of 47 MB read 15 GB, and the job took 92 times Dask's CPU.
+A BLAS would be quick, but its order of additions depends on the processor, and three nodes must agree on every bit.
+
+## Decisions
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| The kernel | Our own, of about 200 lines. Vectors lie across the result's columns, so a sum never leaves its lane | `matrixmultiply` or `gemm`, which promise no order |
+| Rounding | One fused multiply-add for each term. IEEE 754 defines it exactly, and every CPU with AVX2 has it, as ARM does. An older one calls `libm`, slowly | A product and then a sum, at half the speed |
+| float32 | Runs of 256 terms in float32, added up in float64 | All in float64, as `sum` does. That halves the speed, so three votes would cost six times a BLAS |
+| Long sums | Blocks of 2,048 cells are an axis of the grid, and ordinary reductions add them up in the same stage. So the tree, its witnesses and its memory limits serve unchanged | Whole lines, which do not fit for a map of a million cells. Storing each block's results, which for 14,600 days of such maps is 830 GB |
+| The shape of a block | 8 by 256 cells of a map, whatever the layout | Runs in C order, which are thin strips across the stored tiles. Blocks that follow the layout, which would change bits when an array is stored differently |
+| Inputs | They are finer than the grid, as those of `coarsen` are. Each has one cell along the other's axes | A kind of whole line, with two axes for each summed dimension |
+| A vector, a few pairs, or integers | `multiply` and `sum`, in place | The kernel, most of whose registers would be empty |
+| `cov` and `corr` with gaps | Products of the masks and of the distances from each line's mean, in float64 | Anomalies from each pair's own mean, which need the product's whole shape |
+
+A reduction takes a brick's results in portions of 131,072, each in a pass of its own. That would read a product's inputs eight times, so its portion is its whole brick.
+
+## Speed
+
+See [the workflows](running-functions.md#whole-jobs).
+
+## What is open
+
+- A product of an array with itself computes both triangles.
+- `corr` takes six products in float64 even if no cell is missing, which a plan cannot know.
+- The inputs are tables, so a rerun after an append reuses little.
+- The random plans of the simulator do not draw `dot`, and nothing has run on ARM.
