@@ -112,8 +112,9 @@ fn leaky_store(dim: &str, output: usize) -> Value {
 #[tokio::test]
 async fn a_step_with_states_equals_the_plain_loop_along_any_axis_and_beside_other_exchanges() {
     let lab = Lab::start(&format!("--nodes 5 {SMALL_BRICKS}")).await;
-    let source = lab.put("a", Cases::new(3).sea(DType::Float32, [700, 30, 50], [1, 7, 9])).await;
-    let crop = json!({"op": "isel", "ranges": {"time": {"start": 333, "stop": 600}, "lon": {"start": 40}}});
+    let source = lab.put("a", Cases::new(3).sea(DType::Float32, [150, 10, 24], [1, 3, 9])).await;
+    let crop =
+        json!({"op": "isel", "ranges": {"time": {"start": 67, "stop": 130}, "lon": {"start": 19}}});
     let smooth = json!({"op": "smooth", "dims": ["time", "lat"]});
     let same = json!({"op": "isel", "ranges": {}});
     let cases = [

@@ -23,11 +23,13 @@ use crate::{
 const FEW_PAIRS: u64 = 16;
 /// A block's greatest length along any summed dimension but the first.
 const BLOCK_SIDE: u64 = 256;
-/// A brick is meant to take at least and at most these bytes of each array, and to do this many terms.
-const TAKE: [u64; 2] = [8 << 20, 64 << 20];
-const TERMS: [u64; 2] = [1 << 31, 1 << 36];
-/// Between those bounds, the work is cut into this many bricks.
-const BRICKS: u64 = 32;
+/// The most bytes that a brick is meant to take of each array.
+const TAKE: f64 = (64 << 20) as f64;
+/// About the terms that a core does while it gets one byte.
+const TERMS_A_BYTE: f64 = 50.0;
+/// The work is cut into this many bricks, if each then has between these numbers of terms or their worth in bytes.
+const BRICKS: f64 = 32.0;
+const WORK: [f64; 2] = [(1u64 << 32) as f64, (1u64 << 36) as f64];
 /// The most cells of an input's tile.
 const TILE_INPUTS: u64 = 1 << 20;
 
@@ -233,16 +235,16 @@ impl Bricks<'_> {
             Cut { chunk, brick, tile: brick }
         };
         let mut cuts = Vec::from_iter(axes.iter().enumerate().map(whole));
-        let [a, b, _, terms] = self.sizes(&cuts);
-        let share = |all: f64, [least, most]: [u64; 2]| {
-            (all / BRICKS as f64).clamp(least as f64, most as f64)
+        let loads = |cuts: &[Cut]| {
+            let [a, b, results, terms] = self.sizes(cuts);
+            [a, b, results, terms + (a + b + 8.0 * results) * TERMS_A_BYTE]
         };
-        let [a, b] = [a, b].map(|all| share(all, TAKE).min(64.0 * self.usual));
         let is_final = self.product.cells(Role::Summed, self.blocks) == 1;
         let results = Product::RESULTS as f64 * if is_final { 8.0 } else { 1.0 };
-        let bounds = [a, b, self.usual.min(results), share(terms, TERMS)];
+        let (take, work) = (TAKE.min(256.0 * self.usual), loads(&cuts)[3] / BRICKS);
+        let bounds = [take, take, results.min(4.0 * self.usual), work.clamp(WORK[0], WORK[1])];
         let excess = |cuts: &[Cut]| -> f64 {
-            self.sizes(cuts).iter().zip(bounds).map(|(size, most)| (size / most).max(1.0)).product()
+            loads(cuts).iter().zip(bounds).map(|(load, most)| (load / most).max(1.0)).product()
         };
         let moved = |cuts: &[Cut]| {
             let [a, b, results, terms] = self.sizes(cuts);
@@ -269,7 +271,13 @@ impl Bricks<'_> {
             |axis: usize| (cuts[axis].brick * self.product.windows[axis]).min(self.cells.len(axis));
         let [a, b] = self.tiles.each_ref().map(|tiles| {
             let taken = |(axis, tile): (usize, &Option<u64>)| {
-                Some(side(axis).next_multiple_of((*tile)?) as f64)
+                // A brick that starts within a stored tile takes all of that.
+                let (tile, side) = ((*tile)?, side(axis));
+                Some(
+                    side.next_multiple_of(tile)
+                        .max(side + tile / 2)
+                        .min(self.cells.len(axis).max(tile)) as f64,
+                )
             };
             tiles.iter().enumerate().filter_map(taken).product::<f64>() * self.dtype.size() as f64
         });

@@ -54,7 +54,7 @@ impl Group {
         for (&id, operator) in operators.iter().filter(|(id, _)| graph.grids[**id] == Some(grid)) {
             let follows = operator.inputs.iter().any(|input| above.contains(input));
             match operator.action {
-                Action::Lines(_) | Action::Blocks(_) => return None,
+                Action::Lines(_) | Action::Blocks(_) | Action::Product(_) => return None,
                 Action::Stencil(_) if !follows => drop(lowest.insert(id)),
                 _ if follows => {}
                 _ => continue,

@@ -3,14 +3,13 @@
 //! Vectors lie across a result's columns, so each sum stays in one lane. Every term is one fused
 //! multiply-add, which IEEE 754 defines exactly. A CPU without that instruction calls `libm` for it.
 
+mod runs;
+
 use bytemuck::{cast_slice, cast_slice_mut};
 use halocline_core::{DType, Product, Region, Role};
 
-use crate::{
-    Aligned,
-    float::Float,
-    simd::{Width, vectorised},
-};
+use self::runs::Factor;
+use crate::{Aligned, float::Float};
 
 /// The rows of results that are kept in registers.
 const ROWS: usize = 6;
@@ -19,6 +18,9 @@ const MOST_COLUMNS: usize = 64;
 
 /// The box and the cells of a tile.
 type Tile<'a> = (&'a Region, &'a [u8]);
+
+/// Room for a matrix of results, with the place of each row, and that of each column from there.
+type Results<'a, O> = (&'a mut [O], &'a [usize], &'a [usize]);
 
 /// Multiplies any number of pairs of tiles.
 pub struct ProductKernel {
@@ -61,7 +63,12 @@ impl ProductKernel {
         }
     }
 
-    fn batch<F: Float, O: Float>(&mut self, mut inputs: [Tile; 2], region: &Region, to: &mut [u8]) {
+    fn batch<F: Factor, O: Float>(
+        &mut self,
+        mut inputs: [Tile; 2],
+        region: &Region,
+        to: &mut [u8],
+    ) {
         let mut roles = [Role::Rows, Role::Columns];
         // A product of two cells is the same either way round, so vectors can take the longer side.
         let [rows, columns] = roles.map(|role| self.product.cells(role, region));
@@ -80,22 +87,17 @@ impl ProductKernel {
                 Matrix { cells: &cast_slice::<_, F>(inputs[nth].1)[starts[matrix]..], lines, terms }
             });
             let results = (&mut cast_slice_mut::<_, O>(to)[start..], &rows[..], &columns[..]);
-            // The registers hold six rows of four vectors, or of two without AVX-512.
-            match size_of::<F>() * if Width::current() == Width::Avx512 { 1 } else { 4 } {
-                4 => vectorised!(|_| self.multiply::<F, O, 64>(&pair, results)),
-                8 => vectorised!(|_| self.multiply::<F, O, 32>(&pair, results)),
-                16 => vectorised!(|_| self.multiply::<F, O, 16>(&pair, results)),
-                _ => vectorised!(|_| self.multiply::<F, O, 8>(&pair, results)),
-            }
+            F::multiply(self, &pair, results);
         }
     }
 
-    /// `results` come with the place of each row, and that of each column from there.
+    /// `sums` adds up one run of terms for a few rows and columns.
     #[inline(always)]
     fn multiply<F: Float, O: Float, const COLUMNS: usize>(
         &mut self,
         [a, b]: &[Matrix<F>; 2],
-        (results, rows, columns): (&mut [O], &[usize], &[usize]),
+        (results, rows, columns): Results<O>,
+        sums: impl Fn(&[[F; ROWS]], &[[F; COLUMNS]]) -> [[F; COLUMNS]; ROWS],
     ) {
         let height = rows.len().next_multiple_of(ROWS);
         self.totals.clear();
@@ -106,10 +108,14 @@ impl ProductKernel {
             let a_panels = pack::<F, ROWS>(&Matrix { terms: a_terms, ..*a }, a_room);
             for (lines, totals) in b.lines.chunks(COLUMNS).zip(totals.chunks_mut(height)) {
                 let b_panel = pack::<F, COLUMNS>(&Matrix { lines, terms: b_terms, ..*b }, b_room);
-                for (a_panel, totals) in
-                    a_panels.chunks(a_terms.len()).zip(totals.as_chunks_mut().0)
+                for (a_panel, totals) in a_panels.chunks(a_terms.len()).zip(totals.chunks_mut(ROWS))
                 {
-                    add_run(a_panel, b_panel, totals);
+                    let sums = sums(a_panel, b_panel);
+                    for (total, &sum) in
+                        totals.as_flattened_mut().iter_mut().zip(sums.as_flattened())
+                    {
+                        *total += sum.into();
+                    }
                 }
             }
         }
@@ -172,23 +178,4 @@ fn pack<'a, F: Float, const N: usize>(
         }
     }
     panels
-}
-
-/// Adds up one run of terms in their own type, and adds that to the totals.
-#[inline(always)]
-fn add_run<F: Float, const N: usize>(a: &[[F; ROWS]], b: &[[F; N]], totals: &mut [[f64; N]; ROWS]) {
-    let mut sums = [[F::zeroed(); N]; ROWS];
-    // A loop over the rows would keep them in memory.
-    macro_rules! each_row {
-        ($row:ident => $work:expr) => { each_row!($row => $work; 0 1 2 3 4 5) };
-        ($row:ident => $work:expr; $($nth:literal)*) => { $({ let $row = $nth; $work })* };
-    }
-    for (a, b) in a.iter().zip(b) {
-        each_row!(row => for (sum, &b) in sums[row].iter_mut().zip(b) {
-            *sum = a[row].mul_add(b, *sum);
-        });
-    }
-    each_row!(row => for (total, &sum) in totals[row].iter_mut().zip(&sums[row]) {
-        *total += sum.into();
-    });
 }
