@@ -12,7 +12,7 @@ use super::{Block, FloatSum};
 use crate::{
     float::Float,
     scan::strip::{STRIP, SWEEP_ROWS},
-    simd::{Avx2, Avx512},
+    simd::{Avx2, Avx512, vectorised},
 };
 
 /// The most rows of a subtree. Its sweeps need two totals between them, and the lane's stack none.
@@ -20,7 +20,36 @@ pub(super) const TREE_ROWS: usize = 4 * SWEEP_ROWS;
 
 /// Whether it has scanned the block. The output must be at least as wide as the input.
 #[inline(never)]
-pub(super) fn sum<I: Float, O: Float>(rule: FloatSum<I, O>, block: Block<FloatSum<I, O>>) -> bool {
+pub(super) fn sum<I: Float, O: Float>(
+    rule: FloatSum<I, O>,
+    mut block: Block<FloatSum<I, O>>,
+) -> bool {
+    if !is_land(&block) {
+        return sweep(rule, block);
+    }
+    // Adding a gap again changes nothing, so one row gives the total and every row's output.
+    let (width, pitch, rows) = (block.locals.len(), block.pitch, block.rows);
+    let mut all = block.output.take();
+    let output = all.as_deref_mut().map(|all| &mut all[..width]);
+    let has_summed =
+        sweep(rule, Block { input: &block.input[..width], output, rows: 1, chunks: 1, ..block });
+    if let Some(all) = all {
+        (1..rows).for_each(|row| all.copy_within(..width, row * pitch));
+    }
+    has_summed
+}
+
+/// Whether all its cells are missing. Its ends settle that for nearly all blocks that are not.
+fn is_land<I: Float, O: Float>(Block { input, pitch, locals, .. }: &Block<FloatSum<I, O>>) -> bool {
+    let is_missing = |row: &[I]| {
+        vectorised!(|_| row[..locals.len()].iter().fold(true, |all, cell| all & cell.is_missing()))
+    };
+    input[0].is_missing()
+        && input[input.len() - 1].is_missing()
+        && input.chunks(*pitch).all(is_missing)
+}
+
+fn sweep<I: Float, O: Float>(rule: FloatSum<I, O>, block: Block<FloatSum<I, O>>) -> bool {
     let Block { input, output, rows, chunks, pitch, reverse, locals, carries } = block;
     let (width, last) = (locals.len(), (rows - 1) * pitch);
     assert!(carries.len() == width && input.len() == last + width);
