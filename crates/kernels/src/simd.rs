@@ -102,6 +102,26 @@ macro_rules! proof {
                 // SAFETY: `self` exists only if `detect` found each of these features.
                 unsafe { enabled(work) }
             }
+
+            /// See [`Baseline::run_apart`].
+            #[inline(always)]
+            pub(crate) fn run_apart<T>(self, rows: Apart<T>, work: impl FnOnce(Apart<T>)) {
+                #[inline(never)]
+                #[target_feature(enable = $features)]
+                fn enabled<T>(
+                    a: &mut [T],
+                    b: &mut [T],
+                    c: &mut [T],
+                    d: &mut [T],
+                    e: &mut [T],
+                    work: impl FnOnce(Apart<T>),
+                ) {
+                    work([a, b, c, d, e]);
+                }
+                let [a, b, c, d, e] = rows;
+                // SAFETY: as above.
+                unsafe { enabled(a, b, c, d, e, work) }
+            }
         }
     };
 }
@@ -112,6 +132,29 @@ proof!(Avx512, "avx2,fma,bmi1,bmi2,lzcnt,popcnt,avx512f,avx512bw,avx512cd,avx512
 /// Proof of nothing: plain code.
 #[derive(Clone, Copy)]
 pub struct Baseline;
+
+/// The rows that a loop writes.
+pub(crate) type Apart<'a, T> = [&'a mut [T]; 5];
+
+impl Baseline {
+    /// Runs `work`, and lets the compiler know that these rows overlap nothing. It knows that only of a
+    /// function's own arguments, and with so many rows it may use no vectors rather than check them.
+    #[inline(always)]
+    pub(crate) fn run_apart<T>(self, [a, b, c, d, e]: Apart<T>, work: impl FnOnce(Apart<T>)) {
+        #[inline(never)]
+        fn plain<T>(
+            a: &mut [T],
+            b: &mut [T],
+            c: &mut [T],
+            d: &mut [T],
+            e: &mut [T],
+            work: impl FnOnce(Apart<T>),
+        ) {
+            work([a, b, c, d, e]);
+        }
+        plain(a, b, c, d, e, work);
+    }
+}
 
 /// Compiles an expression once for each width, and evaluates the current one. The pattern is bound
 /// to that width's proof. AVX-512 can be given a condition.

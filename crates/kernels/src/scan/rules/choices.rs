@@ -1,7 +1,7 @@
 //! Scans whose total is one of their cells, a few rows at a time with that total in a register.
 
 use super::{Block, Rule};
-use crate::scan::strip::SWEEP_ROWS;
+use crate::{scan::strip::SWEEP_ROWS, simd::vectorised};
 
 /// Scans the block, and says that it has. The rule may not depend on the step, and its prefix is its output.
 #[inline(always)]
@@ -11,51 +11,75 @@ where
 {
     let Block { input, mut output, rows, pitch, reverse, locals, carries, .. } = block;
     let start = |nth: usize| pitch * if reverse { rows - 1 - nth } else { nth };
-    let whole = rows - rows % SWEEP_ROWS;
+    let (width, whole) = (locals.len(), rows - rows % SWEEP_ROWS);
+    let row = |nth: usize| start(nth)..start(nth) + width;
     for first in (0..whole).step_by(SWEEP_ROWS) {
-        let starts = [start(first), start(first + 1), start(first + 2), start(first + 3)];
-        sweep(rule, starts, (input, output.as_deref_mut()), locals, carries);
+        let places = [row(first), row(first + 1), row(first + 2), row(first + 3)];
+        let inputs = places.clone().map(|it| &input[it]);
+        let Some(output) = &mut output else {
+            add_up(rule, inputs, locals);
+            continue;
+        };
+        let [a, b, c, d] = output.get_disjoint_mut(places).expect("rows do not overlap");
+        vectorised!(|proof| proof.run_apart(
+            [a, b, c, d, locals],
+            #[inline(always)]
+            |[a, b, c, d, locals]| sweep(rule, inputs, [a, b, c, d], locals, carries)
+        ));
     }
-    for nth in whole..rows {
-        sweep(rule, [start(nth)], (input, output.as_deref_mut()), locals, carries);
+    for place in (whole..rows).map(row) {
+        match &mut output {
+            Some(output) => {
+                sweep(rule, [&input[place.clone()]], [&mut output[place]], locals, carries)
+            }
+            None => add_up(rule, [&input[place]], locals),
+        }
     }
     true
 }
 
-/// Scans the rows that have these `starts`.
+#[inline(always)]
+fn add_up<const ROWS: usize, T: Copy, R>(rule: R, inputs: [&[T]; ROWS], locals: &mut [T])
+where
+    R: Rule<Input = T, Output = T, Total = T>,
+{
+    assert!(inputs.iter().all(|row| row.len() == locals.len()));
+    for (column, kept) in locals.iter_mut().enumerate() {
+        let mut local = *kept;
+        for row in &inputs {
+            // SAFETY: the lengths are checked above.
+            local = R::combine(local, rule.lift(unsafe { *row.get_unchecked(column) }, 0));
+        }
+        *kept = local;
+    }
+}
+
 #[inline(always)]
 fn sweep<const ROWS: usize, T: Copy, R>(
     rule: R,
-    starts: [usize; ROWS],
-    (input, output): (&[T], Option<&mut [T]>),
+    inputs: [&[T]; ROWS],
+    outputs: [&mut [T]; ROWS],
     locals: &mut [T],
     carries: &[T],
 ) where
     R: Rule<Input = T, Output = T, Total = T>,
 {
     let width = locals.len();
-    let (mut rows, carries) = ([input; ROWS], &carries[..width]);
-    for (row, start) in rows.iter_mut().zip(starts) {
-        *row = &input[start..][..width];
-    }
-    let Some(output) = output else {
-        for (column, local) in locals.iter_mut().enumerate() {
-            *local = rows.iter().fold(*local, |it, row| R::combine(it, rule.lift(row[column], 0)));
-        }
-        return;
-    };
-    let outputs = output.get_disjoint_mut(starts.map(|start| start..start + width));
-    let mut outputs = outputs.expect("rows do not overlap");
+    assert!(carries.len() == width && inputs.iter().all(|row| row.len() == width));
+    assert!(outputs.iter().all(|row| row.len() == width));
     for column in 0..width {
-        let (mut local, carry, mut prefixes) =
-            (locals[column], carries[column], [R::IDENTITY; ROWS]);
-        for (prefix, row) in prefixes.iter_mut().zip(rows) {
-            local = R::combine(local, rule.lift(row[column], 0));
-            *prefix = R::combine(carry, local);
+        let (mut local, carry) = (locals[column], carries[column]);
+        let mut prefixes = [R::IDENTITY; ROWS];
+        // Rows are often whole pages apart, and a load would wait for each store before it.
+        for row in 0..ROWS {
+            // SAFETY: the lengths are checked above. A check in the loop would keep it from using vectors.
+            local = R::combine(local, rule.lift(unsafe { *inputs[row].get_unchecked(column) }, 0));
+            prefixes[row] = R::combine(carry, local);
         }
         locals[column] = local;
-        for (output, prefix) in outputs.iter_mut().zip(prefixes) {
-            output[column] = prefix;
+        for row in 0..ROWS {
+            // SAFETY: as above.
+            unsafe { *outputs[row].get_unchecked_mut(column) = prefixes[row] };
         }
     }
 }
