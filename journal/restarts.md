@@ -22,7 +22,7 @@ Where voters share their reading, a brick costs a third of a reading and one wri
 | A copy that passes for a vote | Copies are not listed |
 | Other inputs | A page's key has the run, the epoch, the grid and the release |
 | A folder from another machine, or a node that miscalculated | The catalog doubts that node's work, and it then reads no page. A page's key has the node's address too |
-| Rot since it was written | The same as for a node that has not restarted: the scrub finds it |
+| Damage during the crash or the outage | Its tiles are read before its shard is sealed. At first they were not, on the ground that a running node does not read its new bricks either. A tester then had a version begin with a damaged copy, which the manual rules out |
 
 That doubt used to reach a node only through the job's coordinator, [which could be too late](bugs/disk-moved-in-mid-job.md).
 

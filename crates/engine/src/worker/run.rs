@@ -289,7 +289,8 @@ impl Run {
         self.maker.take_up(shard, &bricks).await;
         let starts = &tokio::sync::Mutex::new(());
         let make = |brick| self.make_brick(shard, brick, starts).boxed();
-        let sealed = seal(&self.context, shard, bricks, at_once, make).await?;
+        let check = self.maker.reuse().logbook.check(shard).boxed();
+        let sealed = seal(&self.context, shard, bricks, at_once, make, check).await?;
         self.context.progress.note_vote(shard.index, sealed.outline());
         Ok(sealed)
     }

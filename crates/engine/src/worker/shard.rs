@@ -25,13 +25,15 @@ impl From<Error> for Shortfall {
     }
 }
 
-/// Gets every brick that can be had, `at_once` at a time, and seals the shard if that is all of them.
+/// Gets every brick that can be had, `at_once` at a time, and seals the shard if that is all of them
+/// and they pass a `last_check`.
 pub async fn seal<'a>(
     context: &Context,
     shard: ShardId,
     bricks: Vec<BrickId>,
     at_once: usize,
     get: impl Fn(BrickId) -> BoxFuture<'a, Result<Made>>,
+    last_check: impl Future<Output = Result<()>>,
 ) -> Result<Sealed, Shortfall> {
     let (count, mut reuse) = (bricks.len(), ShardReuse::default());
     let (mut manifest, mut sealed, mut shortfall) = (Manifest::default(), Sealed::default(), None);
@@ -56,6 +58,7 @@ pub async fn seal<'a>(
         return Err(shortfall);
     }
     assert_eq!(manifest.0.len(), count, "a manifest lists each of its shard's bricks once");
+    last_check.await?;
     let account = context.resources.output_account();
     let _sealing = account.lap(Activity::Write);
     context.local.store.seal(shard, &manifest, account).await?;

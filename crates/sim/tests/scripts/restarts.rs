@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use fastrand::Rng;
 use halocline_catalog::{Job, Version};
 use halocline_engine::Striping;
-use halocline_platform::sim::Machine;
+use halocline_platform::{Access, sim::Machine};
 use halocline_reference::Array;
 use halocline_sim::{Client, Cluster, Setup};
 use parking_lot::Mutex;
@@ -79,10 +79,28 @@ fn restart(
         let stored = |node: usize| rot::bricks(&cluster.machines[node], stage).len();
         let repeated = victims.map(|node| made(node).saturating_sub(stored(node)));
         cluster.machines.iter().for_each(|it| it.set_disk_time(Duration::ZERO));
+        for machine in victims.map(|node| &cluster.machines[node]) {
+            let files = machine.files();
+            let is_sealed = |path: &String| {
+                let manifest = format!("{}/page-", path.rsplit_once('/').unwrap().0);
+                files.iter().any(|(file, _)| file.starts_with(&manifest))
+            };
+            let mut sealed = rot::bricks(machine, stage).into_iter().filter(is_sealed);
+            assert!(!sealed.any(|path| is_flipped(&cluster, machine, &path)));
+        }
         let (_, job) = committed(client, job).await;
         outcome = Some(Outcome { repeated: repeated[0].max(repeated[1]), finished, job });
     });
     outcome.unwrap()
+}
+
+/// Whether a brick's file starts differently on another node.
+fn is_flipped(cluster: &Cluster, machine: &Machine, path: &str) -> bool {
+    let start = |machine: &Machine| {
+        let (file, mut bytes) = (machine.drive().mount().open(path, Access::Read).ok()?, [0; 16]);
+        file.read_at(&mut bytes, 0).ok().map(|()| bytes)
+    };
+    cluster.machines.iter().filter_map(start).any(|other| Some(other) != start(machine))
 }
 
 fn fell(how: fn(&Machine)) -> impl AsyncFnOnce(&Cluster, &Job, [usize; 2]) {
@@ -111,18 +129,19 @@ fn a_restart_loses_under_a_second_of_work() {
 }
 
 #[test]
-fn a_listed_brick_that_no_longer_opens_is_made_again() {
+fn a_listed_brick_that_is_lost_or_damaged_is_made_again() {
     let harm = async |cluster: &Cluster, job: &Job, nodes: [usize; 2]| {
         let stage = halocline_core::StageId { job: job.id, index: 0 };
         for machine in nodes.map(|node| &cluster.machines[node]) {
             machine.crash();
             let (disk, bricks) = (machine.drive().mount(), rot::bricks(machine, stage));
             disk.remove_file(&bricks[0]).unwrap();
-            disk.open(&bricks[1], halocline_platform::Access::Write).unwrap().resize(100).unwrap();
+            disk.open(&bricks[1], Access::Write).unwrap().resize(100).unwrap();
+            machine.drive().flip_bit(&bricks[2], 9).unwrap();
         }
     };
     let Outcome { repeated, .. } = restart(&cumsum(), false, harm);
-    assert!((2..2 + BRICKS_A_SECOND).contains(&repeated), "{repeated}");
+    assert!((3..3 + BRICKS_A_SECOND).contains(&repeated), "{repeated}");
 }
 
 /// Otherwise one machine could vote twice, once under each id.

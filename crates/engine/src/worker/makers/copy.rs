@@ -1,6 +1,9 @@
 //! Getting a shard by copying bricks that other nodes have made.
 
-use futures::{FutureExt, future::try_join_all};
+use futures::{
+    FutureExt,
+    future::{ok, try_join_all},
+};
 use halocline_core::{BrickId, Peer, Result, ShardId};
 use halocline_store::{Manifest, Size, parity::Imprint};
 
@@ -74,5 +77,5 @@ async fn collect(
     };
     let bricks = Vec::from_iter(manifest.0.keys().copied());
     context.work.note_bricks(shard.index, &bricks);
-    seal(context, shard, bricks, AT_ONCE, |brick| copy(brick).boxed()).await
+    seal(context, shard, bricks, AT_ONCE, |brick| copy(brick).boxed(), ok(())).await
 }

@@ -10,11 +10,19 @@
 //! - A page's key names the run, so the inputs were the same. It also names the node and the release.
 //! - A node that may have miscalculated, or whose folder has been on another machine, reads no page.
 //! - A brick is listed after its file has been synced, and is taken up only if that still opens.
+//! - It is read through before its shard is sealed, since a crash is when a disk is likeliest to err.
+//!   That comes last, so that the node keeps up with its fellow voters, and reads once however often it restarts.
 //! - A page that is torn or lost fails its hash, and its bricks are made again.
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
 
-use halocline_core::{BrickId, Digest, ShardId};
+use futures::{StreamExt, stream};
+use halocline_core::{BrickId, Digest, Result, ShardId};
 use halocline_store::Entry;
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
@@ -23,10 +31,13 @@ use tokio::{
     time::sleep,
 };
 
-use crate::worker::context::Context;
+use crate::worker::context::{Context, StoredBrick};
 
 /// How long a finished brick waits to be listed.
 const PAGE_TIME: Duration = Duration::from_millis(500);
+
+/// The bricks of one shard that are read at a time.
+const READ_AT_ONCE: usize = 2;
 
 /// By shard and number, a brick or a row of parity, and what its maker found.
 type Page = BTreeMap<(u32, BrickId), (Entry, Vec<u8>)>;
@@ -37,6 +48,8 @@ pub struct Logbook {
     title: Digest,
     /// What earlier processes listed, less what has been taken up.
     earlier: OnceCell<Mutex<Page>>,
+    /// The bricks that have been taken up, and not yet read.
+    unread: Mutex<BTreeSet<(ShardId, Entry)>>,
     unwritten: Mutex<Page>,
     /// Every lower number has a page. It is locked while one is written.
     next_page: sync::Mutex<u64>,
@@ -49,7 +62,14 @@ impl Logbook {
         let title = plan.cache_key(&plan.stage().output, &("logbook", id, maker));
         let has_pages = may_read && local.totals.has(id.stage.job, page_key(title, 0));
         let earlier = OnceCell::new_with((!has_pages).then(Mutex::default));
-        Arc::new(Self { context, title, earlier, unwritten: Mutex::default(), next_page: 0.into() })
+        Arc::new(Self {
+            context,
+            title,
+            earlier,
+            unread: Mutex::default(),
+            unwritten: Mutex::default(),
+            next_page: 0.into(),
+        })
     }
 
     /// Lists a brick that has its name in a shard, with any `findings` that a vote on it needs.
@@ -73,7 +93,24 @@ impl Logbook {
         }
         let account = resources.output_account().clone();
         local.store.blocking(move |store| store.take_up(shard, entry, &account)).await.ok()?;
+        self.unread.lock().insert((shard, entry));
         postcard::from_bytes(&findings).ok()
+    }
+
+    /// Reads what has been taken up of a shard. The store forgets any brick that proves damaged, so
+    /// the next try at the shard makes it again.
+    pub async fn check(&self, shard: ShardId) -> Result<()> {
+        let unread =
+            self.unread.lock().iter().filter(|it| it.0 == shard).copied().collect::<Vec<_>>();
+        let check = |(shard, entry)| async move {
+            if self.context.local.store.has(shard, entry) {
+                self.context.check(StoredBrick { shard, entry }).await?;
+            }
+            self.unread.lock().remove(&(shard, entry));
+            Ok(())
+        };
+        let checks = stream::iter(unread).map(check).buffer_unordered(READ_AT_ONCE);
+        checks.collect::<Vec<_>>().await.into_iter().collect()
     }
 
     async fn read(&self) -> Mutex<Page> {
