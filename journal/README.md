@@ -100,9 +100,8 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [A striped source](pool.md) | One node reads or rebuilds each stretch for all its voters |
 | [Who gets parity](parity-choice.md) | One model of a job's time, from meters that a busy node fills up |
 | [Parity that needs no network](local-parity.md) | No new placement. Keepers read the source that they happen to have |
-| [Who gets parity](parity-choice.md) | A brief test of the disks and links, as a large job starts |
 | [Restarts in mid-job](restarts.md) | A run lists its finished bricks, and goes on from that list |
-| [Late votes](late-votes.md) | Two ways to move them one at a time, of which neither is in use |
+| [Late votes](late-votes.md) | Spares take a late node's queue from the front, and it works from the back |
 | [The walls before 788 TB](walls.md) | Bricks, shards, reports and finished stages |
 | [Sick machines](slow-nodes.md) | A node's disk and cores are compared with its peers' |
 | [One scheduler](scheduler.md) | Work goes to the node that would finish it soonest, and the late node does it last |

@@ -44,6 +44,10 @@ pub trait Workers: Send + Sync + 'static {
     fn since_window(&self) -> Duration;
     /// How long large work's recent disk tasks took.
     fn disk_task_time(&self) -> Duration;
+    /// How long work must wait before it reads more. This is how simulated reading takes time.
+    fn reading_delay(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 impl dyn Workers {
@@ -68,6 +72,10 @@ impl dyn Workers {
 
     /// Waits out any priority window, up to a limit. A small job's work does not wait.
     pub async fn give_way(&self, priority: Priority, before: Before) {
+        let delay = self.reading_delay();
+        if !delay.is_zero() {
+            sleep(delay).await;
+        }
         if priority.is_small() {
             return;
         }

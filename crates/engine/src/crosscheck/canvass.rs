@@ -84,7 +84,7 @@ impl Canvass<'_> {
         // A witness that gave no vote may have lost its source, or restarted. It can still be a spare.
         // One that voted before another had started can show that it still runs.
         let mut second_tries = VecDeque::new();
-        // A node that is slow or overdue is not awaited, though its answer still counts.
+        // A node that is overdue is not awaited, though its answer still counts.
         let (mut asked, mut awaited) = (FuturesUnordered::new(), Vec::new());
         let mut patience = None;
         loop {
@@ -101,7 +101,7 @@ impl Canvass<'_> {
                 let Some(node) = next.or_else(second_try) else { break };
                 let stamp = self.catalog.roster_stamp().max(ballot.latest_start());
                 asked.push(self.hear(node.clone(), is_spare).map(move |it| (it, is_spare, stamp)));
-                if self.catalog.hears(node.id) && !self.peers.is_slow(node.id) {
+                if self.catalog.hears(node.id) {
                     awaited.push(node);
                 }
             }
@@ -180,8 +180,8 @@ impl Canvass<'_> {
     }
 
     /// Ends when another node should be asked: in place of the slow or silent one that it gives, or
-    /// else of all. Unless one is slow, a spare is asked only after this node's `patience`, which it
-    /// has once its own work is done.
+    /// else of all. A spare is asked only once this node's own work is done, so that a slow node's
+    /// votes move no sooner than the others come to them. Unless one is slow, it has some `patience` first.
     async fn overdue(
         &self,
         awaited: &[Peer],
@@ -202,7 +202,7 @@ impl Canvass<'_> {
             biased;
             ((), place, _) = unheard => Some(awaited[place].id),
             ((), place, _) = silence, if has_witnesses_left => Some(awaited[place].id),
-            ((), place, _) = slowness => Some(awaited[place].id),
+            ((), place, _) = slowness, if wait.is_some() => Some(awaited[place].id),
             () = impatience, if wait.is_some() => None,
         }
     }

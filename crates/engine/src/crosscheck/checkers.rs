@@ -7,6 +7,7 @@ use halocline_core::{Counter, Digest, Peer, Result, error};
 
 use super::{Claim, CrossCheck, Panel, Reach, probe};
 use crate::{
+    local::Peers,
     timeouts,
     wire::{ForwardQuestion, GetOpinion, Opinion, Vote},
 };
@@ -18,6 +19,7 @@ const SPARES: usize = 4;
 pub struct Checkers<'a> {
     pub crosscheck: &'a CrossCheck,
     pub claim: &'a Claim,
+    pub peers: &'a Peers,
 }
 
 impl Panel for Checkers<'_> {
@@ -27,8 +29,8 @@ impl Panel for Checkers<'_> {
 
     /// Each subject has spares of its own, so a slow node's votes are spread over all the others.
     fn spares(&self) -> Vec<Peer> {
-        let (CrossCheck { catalog, peers, .. }, witnesses) =
-            (self.crosscheck, &self.claim.witnesses);
+        let (catalog, peers, witnesses) =
+            (&self.crosscheck.catalog, self.peers, &self.claim.witnesses);
         let (members, draw) = (catalog.members(), Digest::of_value(&self.claim.subject).number());
         let is_spare = |peer: &Peer| peer != catalog.me() && !witnesses.contains(peer);
         let mut spares = Vec::from_iter(members.iter().filter(|it| is_spare(&it.peer)));

@@ -118,12 +118,25 @@ impl CrossCheck {
         own: impl Future<Output = Result<T>>,
         hash: impl Fn(&T) -> Digest,
     ) -> Result<T> {
+        self.check_among(&self.peers, role, claim, own, hash).await
+    }
+
+    /// The same, going round those that these `peers` call slow.
+    pub async fn check_among<T>(
+        &self,
+        peers: &Peers,
+        role: Role,
+        claim: Claim,
+        own: impl Future<Output = Result<T>>,
+        hash: impl Fn(&T) -> Digest,
+    ) -> Result<T> {
         if role == Role::Witness || self.catalog.copies() == 1 {
             return own.await;
         }
         self.admit()?;
-        let Self { catalog, peers, account, policy: Policy { suspects, .. }, .. } = self;
-        let (panel, max_wait) = (&Checkers { crosscheck: self, claim: &claim }, claim.max_wait);
+        let Self { catalog, account, policy: Policy { suspects, .. }, .. } = self;
+        let (panel, max_wait) =
+            (&Checkers { crosscheck: self, claim: &claim, peers }, claim.max_wait);
         let own = own.map_ok(|value| {
             let vote = hash(&value);
             ((value, vote), vote)

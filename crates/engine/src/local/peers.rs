@@ -1,6 +1,6 @@
 //! Calling other nodes, and hedging round those that [`PeerHealth`] finds silent or slow.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -9,7 +9,7 @@ use halocline_core::{Counter, Error, NodeId, Peer, Result, error};
 use halocline_platform::{Account, Channel, Inflow, Network, Throttle};
 use parking_lot::Mutex;
 use tokio::{
-    sync::Notify,
+    sync::{Notify, watch},
     time::{Instant, sleep, timeout},
 };
 
@@ -33,6 +33,8 @@ pub struct Peers {
     health: Arc<Mutex<PeerHealth>>,
     /// Told when a peer becomes slow.
     slow_news: Arc<Notify>,
+    /// Further peers that are slow to the callers who use this handle.
+    avoided: watch::Receiver<BTreeSet<NodeId>>,
     pub throttle: Arc<Throttle>,
 }
 
@@ -43,8 +45,14 @@ impl Peers {
             catalog,
             health: Arc::default(),
             slow_news: Arc::default(),
+            avoided: watch::channel(BTreeSet::new()).1,
             throttle: Arc::default(),
         }
+    }
+
+    /// A handle to which these peers are slow too.
+    pub fn avoiding(&self, avoided: watch::Receiver<BTreeSet<NodeId>>) -> Self {
+        Self { avoided, ..self.clone() }
     }
 
     fn scale(&self, plain: Duration) -> Duration {
@@ -266,17 +274,22 @@ impl Peers {
     }
 
     pub fn is_slow(&self, peer: NodeId) -> bool {
-        self.health.lock().is_slow(peer)
+        self.health.lock().is_slow(peer) || self.avoided.borrow().contains(&peer)
     }
 
     /// Ends once the peer is known to be slow.
     pub async fn slowness(&self, peer: NodeId) {
+        let mut avoided = self.avoided.clone();
         loop {
             let news = self.slow_news.notified();
             if self.is_slow(peer) {
                 return;
             }
-            news.await;
+            tokio::select! {
+                biased;
+                () = news => {}
+                Ok(()) = avoided.changed() => {}
+            }
         }
     }
 

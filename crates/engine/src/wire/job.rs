@@ -227,6 +227,8 @@ pub struct Report {
     pub finished_after: Option<Duration>,
     pub spent: Spent,
     pub load: Load,
+    /// How long it will take over the passes that it owes to reductions, if it has been asked for any.
+    pub backlog: Option<Duration>,
     /// The bulk replies that it has lately had, in all jobs. It lists none early in a run.
     pub flows: Vec<Flow>,
     /// Its part of the stage's [chart](crate::Chart), while that is watched.
@@ -318,6 +320,8 @@ pub type LostShards = BTreeSet<(Stored, u32)>;
 pub struct Outlook {
     /// The nodes that are not to be waited for, if any other will do.
     pub slow: BTreeSet<NodeId>,
+    /// The nodes whose [backlogs](Report::backlog) would hold the stage up.
+    pub late: BTreeSet<NodeId>,
     /// The shards whose keepers have been stopped, and will take no more from their holders.
     pub unkept: BTreeSet<u32>,
     /// How long none of the other nodes has done any work.

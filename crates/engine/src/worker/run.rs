@@ -120,13 +120,14 @@ impl Run {
         work.await
     }
 
-    pub fn take_outlook(&self, Outlook { slow, unkept, still_for, lost }: &Outlook) {
+    pub fn take_outlook(&self, Outlook { slow, late, unkept, still_for, lost }: &Outlook) {
         self.maker.exchange().iter().for_each(|exchange| exchange.note_lost(lost));
         unkept
             .iter()
             .filter_map(|&shard| self.context.stripes.held(shard))
             .for_each(Lockstep::dismiss_keepers);
         slow.iter().for_each(|&node| self.context.local.peers.note_slow(node));
+        self.context.backlog.note_late(late);
         self.context.progress.note_still_for(*still_for);
     }
 
@@ -336,7 +337,16 @@ impl Run {
         let (report, reuses) = (progress.report(), progress.reuses_since(seen));
         let (shards, making_time, borrowing_time) = self.context.work.read();
         let load = Load { making_time, borrowing_time, ..report.load };
-        Report { counts: resources.counts(), flows, reuses, progress: shards, load, ..report }
+        let backlog = self.context.backlog.time_left();
+        Report {
+            counts: resources.counts(),
+            backlog,
+            flows,
+            reuses,
+            progress: shards,
+            load,
+            ..report
+        }
     }
 
     /// See [`Report::phases`].

@@ -26,6 +26,7 @@ pub struct DiskFaults {
 }
 
 struct State {
+    bytes_read: u64,
     tree: Snapshot,
     faults: DiskFaults,
     rng: Rng,
@@ -67,6 +68,10 @@ impl State {
 pub struct Drive(Arc<Mutex<State>>);
 
 impl Drive {
+    pub(super) fn bytes_read(&self) -> u64 {
+        self.0.lock().bytes_read
+    }
+
     /// An empty drive.
     pub fn new(seed: u64) -> Self {
         Self::numbered(seed, 0)
@@ -76,6 +81,7 @@ impl Drive {
     pub(super) fn numbered(seed: u64, device: u64) -> Self {
         let (tree, faults, rng) = (Snapshot::empty(), DiskFaults::default(), Rng::with_seed(seed));
         Self(Arc::new(Mutex::new(State {
+            bytes_read: 0,
             tree,
             faults,
             rng,
@@ -321,6 +327,7 @@ impl File for OpenFile {
         let mut state = self.mount.state()?;
         if !buffer.is_empty() {
             self.check_aligned(buffer, offset)?;
+            state.bytes_read += buffer.len() as u64;
             let range = offset as usize..offset as usize + buffer.len();
             let bytes = state.file(self.inode).live.get(range);
             buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);

@@ -14,7 +14,7 @@ use super::{
     Drive, Net,
     host::{Hardware, SimHost},
     network::{Endpoint, Port},
-    workers::SimWorkers,
+    workers::{Reading, SimWorkers},
 };
 use crate::{
     Arbiter, Disk, DiskMeter, Handler, Platform,
@@ -35,6 +35,7 @@ pub struct Machine {
     life: Arc<Mutex<CancellationToken>>,
     work_delay: Option<Duration>,
     disk_time: Arc<Mutex<Duration>>,
+    reading: Arc<Mutex<Option<Reading>>>,
     is_stalled: watch::Sender<bool>,
 }
 
@@ -52,8 +53,15 @@ impl Machine {
             life: Arc::default(),
             work_delay: None,
             disk_time: Arc::default(),
+            reading: Arc::default(),
             is_stalled: watch::Sender::default(),
         }
+    }
+
+    /// Holds the work that reads its first drive on a core to so many bytes a second.
+    pub fn set_read_rate(&self, rate: Option<f64>) {
+        let (drive, counted) = (self.drive().clone(), (self.drive().bytes_read(), None));
+        *self.reading.lock() = rate.map(|rate| Reading { drive, rate, counted });
     }
 
     /// Makes each worker's task wait for up to this long, which reorders them.
@@ -126,6 +134,7 @@ impl Machine {
                 rng,
                 delay: self.work_delay,
                 disk_time: self.disk_time.clone(),
+                reading: self.reading.clone(),
                 disk_meter,
                 disk_free_at: Mutex::new(vec![booted; self.drives.len()]),
                 life,

@@ -70,6 +70,7 @@ struct State {
     blocked: BTreeSet<(String, String)>,
     slow_links: Arc<SlowLinks>,
     /// The addresses that take no calls, each with the one caller that this is limited to.
+    drops_at_once: bool,
     walled: BTreeSet<(String, Option<String>)>,
     messages: u64,
     /// The addresses whose calls are being counted.
@@ -82,6 +83,11 @@ struct State {
 pub struct Net(Arc<Mutex<State>>);
 
 impl Net {
+    /// Has a handler always dropped when its caller gives up, as it is over a sound connection.
+    pub fn drop_abandoned_calls(&self) {
+        self.0.lock().drops_at_once = true;
+    }
+
     /// A network whose behaviour, and that of every machine on it, follows from the seed.
     pub fn new(seed: u64) -> Self {
         Self(Arc::new(Mutex::new(State {
@@ -90,6 +96,7 @@ impl Net {
             ports: BTreeMap::new(),
             blocked: BTreeSet::new(),
             slow_links: Arc::default(),
+            drops_at_once: false,
             walled: BTreeSet::new(),
             messages: 0,
             watched: Vec::new(),
@@ -322,11 +329,13 @@ impl Call {
         let work = handler.handle(self.channel, self.request);
         let reply = match &mut caller {
             // A handler whose caller has gone may be dropped, or may run to its end.
-            Some(caller) if self.net.chance(|_| 0.5) => tokio::select! {
-                biased;
-                reply = work => reply,
-                () = caller.closed() => return,
-            },
+            Some(caller) if self.net.chance(|_| 0.5) || self.net.0.lock().drops_at_once => {
+                tokio::select! {
+                    biased;
+                    reply = work => reply,
+                    () = caller.closed() => return,
+                }
+            }
             _ => work.await,
         };
         if let Some(caller) = caller

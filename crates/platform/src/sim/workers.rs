@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
 use tokio_util::sync::CancellationToken;
 
-use super::up_to;
+use super::{Drive, up_to};
 use crate::{DiskMeter, PriorityWindow, Share, Task, Workers};
 
 pub(super) struct SimWorkers {
@@ -17,10 +17,19 @@ pub(super) struct SimWorkers {
     /// How long each of a disk's tasks takes, and when each disk will have done those that it has.
     pub disk_time: Arc<Mutex<Duration>>,
     pub disk_free_at: Mutex<Vec<Instant>>,
+    pub reading: Arc<Mutex<Option<Reading>>>,
     pub disk_meter: DiskMeter,
     pub life: CancellationToken,
     /// While this is true, no task begins.
     pub is_stalled: watch::Receiver<bool>,
+}
+
+/// See [`Machine::set_read_rate`](super::Machine::set_read_rate).
+pub(super) struct Reading {
+    pub drive: Drive,
+    pub rate: f64,
+    /// The drive's bytes that have been counted, and when the last of them will have been read.
+    pub counted: (u64, Option<Instant>),
 }
 
 impl Workers for SimWorkers {
@@ -62,6 +71,17 @@ impl Workers for SimWorkers {
 
     fn disk_task_time(&self) -> Duration {
         Duration::ZERO
+    }
+
+    fn reading_delay(&self) -> Duration {
+        let Some(Reading { drive, rate, counted }) = &mut *self.reading.lock() else {
+            return Duration::ZERO;
+        };
+        let (now, bytes) = (Instant::now(), drive.bytes_read());
+        let start = counted.1.map_or(now, |end| end.max(now));
+        let end = start + Duration::from_secs_f64((bytes - counted.0) as f64 / *rate);
+        *counted = (bytes, Some(end));
+        end - now
     }
 
     fn spawn_io(&self, task: Task) {

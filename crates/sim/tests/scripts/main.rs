@@ -7,6 +7,7 @@ mod disks;
 mod endings;
 mod half_dead;
 mod imports;
+mod late_votes;
 mod layouts;
 mod links;
 mod lost_cells;

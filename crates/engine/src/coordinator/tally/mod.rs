@@ -15,6 +15,7 @@
 //! | [`stripes`] | Whether it has parity in place of further holders |
 //! | [`headway`] | Whether the stage is getting anywhere, and when the attempt ends |
 
+mod backlogs;
 mod containment;
 mod forecast;
 mod headway;
@@ -40,7 +41,7 @@ use halocline_catalog::{Custody, Member};
 use halocline_core::{BrickId, Error, ErrorKind, NodeId, Peer, error};
 use tokio::time::Instant;
 
-use self::{forecast::Forecast, headway::Headway, speeds::Speeds};
+use self::{backlogs::Backlogs, forecast::Forecast, headway::Headway, speeds::Speeds};
 pub use self::{
     headway::{Patience, Prospect, Stuck},
     receipts::Finished,
@@ -149,6 +150,7 @@ pub struct Tally<'a> {
     losses: Option<(Losses, Instant)>,
     headway: Headway,
     pub speeds: Speeds,
+    backlogs: Backlogs,
     started: Instant,
     now: Instant,
 }
@@ -188,6 +190,7 @@ impl<'a> Tally<'a> {
             losses: None,
             headway: Headway::new(patience, now),
             speeds: Speeds::new(now),
+            backlogs: Backlogs::default(),
             started: now,
             now,
         };
@@ -302,6 +305,7 @@ impl<'a> Tally<'a> {
         let has_restarted = self.roll.note_answer(node, report, now);
         let has_new_verdict = verdict != self.roll.verdict(node);
         self.headway.note(node, report, has_restarted, now);
+        self.backlogs.note(node, report.backlog);
         self.credit(node, report);
         self.speeds.note(node, report, self.forecast.longest_gap(), now);
         let mut refusal = None;
@@ -409,6 +413,7 @@ impl<'a> Tally<'a> {
         }
         (self.members, self.now) = (members, now);
         self.speeds.judge(now);
+        self.backlogs.judge(now - self.started);
         self.make_forecast();
         self.log_forecast();
         let mut changed = self.relieve();
@@ -448,7 +453,14 @@ impl<'a> Tally<'a> {
         slow.extend(self.relieved.iter().filter(|&&node| self.is_slow(node)));
         slow.retain(|&node| !self.roll.verdict(node).is_lost());
         let lost = self.losses.iter().flat_map(|(losses, _)| &losses.shards).copied().collect();
-        Outlook { slow, unkept: self.unkept.clone(), still_for: self.speeds.still_for(), lost }
+        let late = self.backlogs.late.clone();
+        Outlook {
+            slow,
+            late,
+            unkept: self.unkept.clone(),
+            still_for: self.speeds.still_for(),
+            lost,
+        }
     }
 
     /// Staffs one node's shards, so that news of it is acted on before the next tick.

@@ -1,5 +1,6 @@
 //! What all parts of one run share. Each part of it owns its state, and none knows of formulas.
 
+mod backlog;
 mod lineup;
 mod progress;
 mod resources;
@@ -18,6 +19,7 @@ use halocline_platform::{Priority, Stopwatch};
 use tokio_util::sync::CancellationToken;
 
 pub use self::{
+    backlog::Backlog,
     progress::{Made, Origin, RunProgress},
     resources::Resources,
     routes::Routes,
@@ -45,6 +47,7 @@ pub struct Context {
     pub supply: Arc<Supply>,
     pub restorer: Restorer,
     pub resources: Resources,
+    pub backlog: Backlog,
     pub progress: RunProgress,
     pub work: WorkMeter,
     pub standings: Standings,
@@ -90,6 +93,7 @@ impl Context {
             trust_checks_within: spec
                 .trust_checks_within
                 .unwrap_or(local.settings.trust_checks_within),
+            backlog: Backlog::new(&local, resources::summaries_at_once(&local)),
             resources,
             progress: RunProgress::new(stopwatch, local.platform.disk_meter.clone()),
             stop: CancellationToken::new(),
@@ -172,11 +176,18 @@ impl Context {
 
 impl Author for Context {
     fn loan(&self, subject: &Subject) -> Setup {
-        let shard = subject.brick().map(|brick| self.plan.layout().shard_of(brick));
+        let shard = subject
+            .brick()
+            .or_else(|| self.plan.whole_column(subject))
+            .map(|brick| self.plan.layout().shard_of(brick));
         let manifests = shard.into_iter().flat_map(|index| {
             // The disk of any other replica may have stalled.
             let me_first = Choice::turn(0).with_first(self.local.me().id);
-            let loan = self.sources.loan(index, &self.routes.replica_set(index).choose(me_first));
+            let mut lenders = self.routes.replica_set(index).choose(me_first);
+            if lenders.iter().any(|it| !self.backlog.is_late(it.id)) {
+                lenders.retain(|it| !self.backlog.is_late(it.id));
+            }
+            let loan = self.sources.loan(index, &lenders);
             loan.into_iter().map(move |(array, source)| ((array, index), source))
         });
         Setup { spec: self.sent_spec.clone(), manifests: manifests.collect() }

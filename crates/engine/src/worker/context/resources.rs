@@ -17,6 +17,11 @@ use crate::{
 /// The further turns of each kind that keep a further disk busy.
 const TURNS_A_DISK: usize = 3;
 
+/// The passes for other bricks that one run may have under way.
+pub fn summaries_at_once(local: &LocalNode) -> usize {
+    local.workers().cores() + 1 + TURNS_A_DISK * (local.workers().disks() - 1)
+}
+
 pub struct Resources {
     local: LocalNode,
     output_account: Account,
@@ -58,7 +63,7 @@ impl Resources {
             borrowed_turns: Semaphore::new(cores + 2),
             followed_turns: Semaphore::new(cores),
             lineup: Lineup::default(),
-            summary_turns: Semaphore::new(cores + 1 + for_disks),
+            summary_turns: Semaphore::new(summaries_at_once(&local)),
             summary_lineup: Lineup::default(),
             inputs: Budget::new(local.memory.inputs.bytes() / 2),
             summary_inputs: [summary_bytes; DEPTHS].map(Budget::new),

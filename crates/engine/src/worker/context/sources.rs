@@ -103,6 +103,11 @@ impl Sources {
         }
     }
 
+    /// Whether this node holds or may borrow the shards with this number.
+    pub fn has(&self, index: u32) -> bool {
+        !self.at(index).is_empty()
+    }
+
     /// Where another node can borrow the sources of a shard that has these replicas.
     pub fn loan(&self, index: u32, replicas: &[Peer]) -> Loan {
         let lend = |(array, it): (Stored, Arc<LazyManifest>)| {

@@ -82,14 +82,13 @@ pub enum Answer {
 }
 
 impl Question {
-    /// A scan's total or a boundary will serve others too, but a reduction's has one author.
+    /// A scan's total or a boundary will serve others too. A reduction's that has been had elsewhere
+    /// must leave a late node's backlog.
     fn until(self) -> Until {
         match self {
-            Self::Partial {
-                tree: Tree { portion: Portion::Lanes { .. }, .. },
-                role: Role::Witness,
-                ..
-            } => Until::Unwanted,
+            Self::Partial { tree: Tree { portion: Portion::Lanes { .. }, .. }, .. } => {
+                Until::Unwanted
+            }
             _ => Until::Made,
         }
     }
@@ -133,7 +132,7 @@ fn tile_bytes(tile: &StoredTile) -> usize {
 }
 
 /// One run's view of the memo. In each method, `make` is run only if the answer is not there or
-/// under way. It then runs to its end, unless it only checks a reduction and nobody waits for it.
+/// under way. It then runs to its end, unless it is for a reduction and nobody waits for it.
 #[derive(Clone)]
 pub struct Answers {
     context: Arc<Context>,

@@ -14,7 +14,7 @@ use halocline_store::Buffer;
 use super::{
     Exchange, HaloFetch, Purpose, partials,
     portions::{self, Adding},
-    summaries::{pass_bytes, summarise},
+    summaries::{pass_bytes, summarise_now},
     terms,
     tree::{Asker, ColumnTree},
 };
@@ -150,7 +150,7 @@ impl<'a> ReduceOperator<'a> {
         Ok(Partial { rounds, ..total })
     }
 
-    /// The total of a subtree, if totals are large and this node stores all its few bricks. It is
+    /// The total of a subtree, if totals are large and this node stores or has been lent all its few bricks. It is
     /// made with no total of each brick, so only the results ever travel.
     ///
     /// None leaves it to the tree, which also gets round a copy that turns out to be damaged.
@@ -166,8 +166,10 @@ impl<'a> ReduceOperator<'a> {
             return None;
         }
         let bricks: Vec<_> = tree.column().bricks(subtree).take(BRICKS_AT_ONCE + 1).collect();
-        let is_here =
-            |&brick: &BrickId| context.routes.is_stored_here(plan.layout().shard_of(brick));
+        let is_here = |&brick: &BrickId| {
+            let shard = plan.layout().shard_of(brick);
+            context.routes.is_stored_here(shard) || context.sources.has(shard)
+        };
         if bricks.len() > BRICKS_AT_ONCE || !self.has_large_totals() || !bricks.iter().all(is_here)
         {
             return None;
@@ -196,6 +198,8 @@ impl<'a> ReduceOperator<'a> {
     ) -> Result<Partial> {
         let Exchange { context, plan, .. } = &**self.exchange;
         let (operator, axis, first) = (self.operator, self.reduce.axis, bricks[0].brick());
+        let is_borrowed = !context.routes.is_stored_here(plan.layout().shard_of(first));
+        let owed = context.backlog.owe(first, is_borrowed);
         let (lanes, groups) = portions::ranges(portion)?;
         let lanes = portions::lanes(plan.layout(), axis, &plan.cells_read(operator, first)?)[lanes]
             .to_vec();
@@ -214,7 +218,9 @@ impl<'a> ReduceOperator<'a> {
         // One turn serves all the passes, so that the sums stay in the cache.
         let bytes = adding.passes().map(pass_bytes).max().unwrap_or(0) + adding.tally_bytes();
         let (ready, advance) = (Adding::poll_ready, Adding::advance);
-        let added = summarise(context, first, bytes, || adding, ready, advance).await?;
+        let _turn = owed.turn().await;
+        let added = summarise_now(context, first, bytes, adding, ready, advance).await?;
+        owed.pay();
         let lanes = added.into_totals().into_iter().map(|lane| context.computed("total", lane));
         Ok(Partial::of(lanes.collect()))
     }

@@ -33,9 +33,21 @@ pub async fn summarise<S: Send + 'static>(
     advance: fn(&mut S) -> Result<bool>,
 ) -> Result<S> {
     let _turn = context.resources.summary_turn(brick).await;
+    summarise_now(context, brick, bytes, start(), poll_ready, advance).await
+}
+
+/// The same for a caller that has a turn of another kind.
+pub async fn summarise_now<S: Send + 'static>(
+    context: &Context,
+    brick: BrickId,
+    bytes: u64,
+    state: S,
+    poll_ready: PollReady<S>,
+    advance: fn(&mut S) -> Result<bool>,
+) -> Result<S> {
     let _phase = context.progress.enter(brick, Phase::Summarising);
     let (started, account) = (Instant::now(), context.resources.exchange_account());
-    let state = context.local.in_steps(account, bytes, start(), poll_ready, advance).await?;
+    let state = context.local.in_steps(account, bytes, state, poll_ready, advance).await?;
     account.add(Counter::SummariseMicros, started.elapsed().as_micros() as u64);
     context.progress.note_finished(
         context.plan.layout().shard_of(brick),

@@ -5,9 +5,9 @@
 //! is. A term has the same value wherever it is evaluated. So if a block's owner is silent the next
 //! replica is asked, and in the end the asker evaluates the term itself.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use futures::future::{BoxFuture, Either::Left, OptionFuture, join, select};
+use futures::future::{BoxFuture, OptionFuture, join};
 use halocline_core::{Action, BrickId, Column, Counter, Digest, Peer, Result, Subtree, error};
 use halocline_platform::Account;
 
@@ -21,6 +21,7 @@ use super::{
 };
 use crate::{
     crosscheck::{Claim, Role},
+    local::Peers,
     timeouts,
     wire::{GetPartial, HasTotal, Partial, Portion, Subject, Term, Tree},
 };
@@ -111,10 +112,14 @@ impl<'a> ColumnTree<'a> {
         }
         // A partial may be megabytes, so this node's own is not packed and unpacked.
         if nodes.first() == Some(me) {
-            let overdue =
-                context.local.peers.impatience(max_wait, || context.progress.standstill());
-            if let Left((Ok(partial), _)) = select(pin!(self.give_out(term)), pin!(overdue)).await {
-                return Ok(partial);
+            let peers = self.peers(term);
+            tokio::select! {
+                biased;
+                () = peers.slowness(me.id), if self.reduction().is_some() && nodes.len() > 1 => {}
+                partial = self.give_out(term) => if partial.is_ok() {
+                    return partial;
+                },
+                () = peers.impatience(max_wait, || context.progress.standstill()) => {}
             }
             nodes.rotate_left(1);
         }
@@ -136,7 +141,7 @@ impl<'a> ColumnTree<'a> {
         let (account, is_outline) = (self.account(asker), matches!(asker, Asker::Rerun));
         let call = GetPartial { run: context.id, tree: self.tree, term, is_outline };
         let dtype = partials::dtype(plan, self.tree.operator, term);
-        let (peers, grace) = (&context.local.peers, || context.progress.standstill());
+        let (peers, grace) = (self.peers(term), || context.progress.standstill());
         let mut retries = 1..nodes.len();
         loop {
             let asking = peers.any_with_grace(nodes.clone(), &call, max_wait, grace, account);
@@ -198,7 +203,18 @@ impl<'a> ColumnTree<'a> {
         let rests_on_balance = is_scan && adds_totals && !plan.feeds_exchange(operator);
         let subject = Subject::Partial { tree: self.tree, term };
         let claim = Claim { subject, rests_on_balance, witnesses, max_wait };
-        crosscheck.check(role, claim, making, |partial| partial.hash).await
+        crosscheck.check_among(self.peers(term), role, claim, making, |partial| partial.hash).await
+    }
+
+    /// A term that takes a reduction's passes goes round the nodes that are late with those.
+    fn peers(&self, term: Term) -> &'a Peers {
+        let context = &self.exchange.context;
+        let takes_passes =
+            |it: ReduceOperator| matches!(term, Term::Brick(_)) || it.has_large_totals();
+        match self.tree.portion != Portion::Hash && self.reduction().is_some_and(takes_passes) {
+            true => &context.backlog.peers,
+            false => &context.local.peers,
+        }
     }
 
     /// Evaluates a term for a brick or for another block, unless this node has miscalculated.

@@ -9,6 +9,8 @@ use halocline_core::{Action, BrickId, Digest, Layout, Region, Stage};
 use halocline_store::Key;
 use serde::Serialize;
 
+use crate::wire::Subject;
+
 /// What every kind of stage has: an output on a grid, and keys for its bricks.
 pub struct StagePlan {
     stage: Stage,
@@ -50,6 +52,16 @@ impl StagePlan {
             shards.values_mut().for_each(|bricks| bricks.reverse());
         }
         shards
+    }
+
+    /// A brick of the column that a reduction's term adds up, if all of that is in one shard. A node that
+    /// is lent the shard can then make a large total from its bricks at once.
+    pub fn whole_column(&self, subject: &Subject) -> Option<BrickId> {
+        let Subject::Partial { tree, .. } = subject else { return None };
+        let operator = self.stage.formula()?.operators.get(tree.operator)?;
+        let is_along_time =
+            matches!(&operator.action, Action::Reduce(it) if it.axis == self.layout.time_axis);
+        (is_along_time && self.layout.deals_columns()).then_some(tree.column)
     }
 
     /// The cache key of some cells that are made from `inputs`. Every key under which a brick, a
