@@ -2,9 +2,8 @@
 
 **Problem.** A mean over time on 300 machines of unlike speeds took 32 s, where the median machine needed 10. It counted 941 hedges.
 
-**None of this is in the product.** Withdrawing is at 6ffe084f, deferring is at f4737bc6, and the commit after that removed both, with the changes to pings and overload.
-The figures below are from before [the one supply](supply.md). With it, the simulated mean took 1.63 s on equal nodes and 4.85 s with four at a third, although 6% of the votes moved. That failed the design's own test.
-The cause was not traced, and the supply alone was not timed. A guess is that all three voters wait for the stretches that the slow replica is dealt, so that no vote looks late. Every other script passed, but for one that failed before.
+**The third design is in the product:** [both ends of the queue](#both-ends-of-the-queue). Withdrawing is at 6ffe084f, deferring is at f4737bc6, and the commit after that removed both.
+Their figures are from before [the one supply](supply.md).
 
 ## The cause
 
@@ -54,17 +53,47 @@ That ended the loss on equal nodes, and gave back part of the gain in the simula
 **On `flash` with uneven nodes, deferring gains nothing: a mean still takes about twice its time on equal nodes.** It sends a fifth less. A link there carries a tenth of what a disk reads, and each moved vote needs a whole brick.
 An author is also the only lender, where the other sound replica could lend half. The run on 300 machines has not been repeated.
 
-## Stalled disks, and many troubled peers
+## Why deferring failed its test
 
-A stalled node may never reach its queue, and askers must leave it too. A ping's answer now has the age of the node's oldest disk call. The asker compares that with its own and its other peers' worst calls.
+With the supply, its simulated mean took 1.63 s on equal nodes and 4.85 s with four at a third. Two things in the simulator were unlike the machines in question. That design was not run again, so which of them mattered more is not known.
 
-Four slow or silent peers used to mean overload, which stretched every timeout and held hedges back, even among hundreds. It now takes more than a quarter of the peers that a node has pinged in the last minute, and still at least four.
+- Only shared reading took a simulated disk any time, so the test forced sharing on. All three voters then wait for the stretches that the slow one is dealt. On flash nobody shares. A machine can now be given a rate of reading.
+- The simulated network drops only half of the handlers whose callers have given up, and the real one drops all. So half of the votes that had moved stayed in the slow node's queue. This also hid the third design's gain at first.
+
+## Both ends of the queue
+
+Each node reports how long its queue of passes will take, at its recent pace. The coordinator names those that would outlast the median node by a quarter of the stage, and that list is replaced with every poll.
+An author that has made its own pass asks a spare in place of a late witness. So spares take the late node's queue from the front, as fast as the others go. The late node turns round and works from the back.
+Nothing is made twice until they meet, nothing is dropped, and no call is needed to defer a pass. Once enough has moved, the node is no longer late, and the moves stop.
+
+It is the scheduler's rule with a brick as the unit, but it does not use the scheduler's forecast, which counts cells of shards. A queue's length needs no model of the links either: if they are slow, the late node simply gets further.
+
+These are virtual seconds for a mean on 24 nodes with 96 bricks each, in single runs. A link carries a quarter of what a disk reads, which is about the ratio of a pass to a brick's transfer on the 300 machines.
+The first row is calculated. In the second, spares already wait for the author's pass.
+
+| | Equal | One at 0.6 | Four at a third | One at a tenth | Spread over a factor of three |
+|---|---|---|---|---|---|
+| Nothing moves | 6.0 | 10 | 18 | 60 | 18 |
+| The list of slow nodes alone | 6.18 | 7.45 | 9.95 | 7.20 | 10.3 |
+| Late by 8% of the stage | 6.31 | 6.94 | 9.74 | 7.34 | 9.93 |
+| By 15% | 6.18 | 6.51 | 8.75 | 6.82 | 9.20 |
+| **By 25%** | 6.18 | 6.50 | 8.67 | 6.82 | 8.45 |
+| By 15%, with links that cost nothing | 6.17 | 6.42 | 7.43 | 6.69 | 7.81 |
+| The list alone, with links of a twelfth | 6.23 | 9.14 | 18.6 | 11.0 | 15.3 |
+| By 15%, with those links | 6.48 | 7.46 | 15.5 | 13.7 | 14.0 |
+
+**A wrong guess** was that a closer tolerance would finish sooner. It names sound nodes, which then neither lend nor stand in, and whose front votes all move until the next report.
+
+## Many troubled peers
+
+Four slow or silent peers used to mean overload, which stretched every timeout and held hedges back, even among hundreds. It now takes over a quarter of the peers that a node knows, between four and thirteen.
+A quarter of those that it had lately pinged was tried with deferring. But a node pings mostly the troubled ones, and one that knows hundreds may never wait for a quarter of them at once.
 Only unit tests show this. It has not been tried on an overloaded cluster of 1,000.
+
+The age of a node's oldest disk call was also put in the answer to a ping. That is not back, since jobs have it from the coordinator's list.
 
 ## What is left
 
-- **A scan's totals still follow the coordinator's list of nodes that are behind.** They have no witness, so there are no two votes to measure the third against. One idea is that a node declines a total whose brick is far beyond the head of its queue. Another is to ask a replica that has already made the brick.
-- **Small jobs follow that list too.** Without it, a chain beside a paused node took 1.06 s where the bound is 0.56, since each node had to find the silence for itself.
-- On equal but erratic simulated nodes, 2% of a mean's votes were asked of spares. They do not count as `hedges` unless the late pass had begun.
-- A boundary's deferred pass is still made in the end, since other nodes may want it. Nobody waits for it.
-- Stencils and climatologies use the same rule, but were not timed on uneven nodes.
+- **A scan's totals and a stencil's boundaries follow only the list of slow nodes.** Their passes are paced by the output, whose shards the scheduler moves.
+- A queue shows only the passes that have been asked for. Where the pieces of a chunk wait for each other, it looked a third as long as the work was, and equal nodes moved a few votes.
+- A spare can now borrow a whole column for a large total, as a climatology has. That has not been timed.
