@@ -15,7 +15,10 @@ mod rows;
 mod settings;
 mod tiles;
 
-use std::{ops::Deref, sync::Arc};
+use std::{
+    ops::Deref,
+    sync::{Arc, atomic::AtomicBool},
+};
 
 pub use bricks::{Form, PRODUCER_BYTES, PollReady, Producer, STEP_TILES, TileByTile};
 pub use budget::{Budget, Reservation, join_reply};
@@ -49,6 +52,8 @@ pub struct Services {
     pub memory: Memory,
     pub stretches: Cache,
     pub row_heads: RowHeads,
+    /// What the last run to measure them found.
+    pub were_disks_fast: Arc<AtomicBool>,
     pub deadlines: deadlines::Deadlines,
     /// Told whenever work starts that needs more than its budget.
     pub oversized: Notify,
@@ -77,6 +82,7 @@ impl LocalNode {
             memory: Memory::new(settings.memory_bytes),
             stretches: Cache::new(settings.memory_bytes),
             row_heads: RowHeads::default(),
+            were_disks_fast: Arc::default(),
             deadlines: <_>::default(),
             oversized: Notify::new(),
             lifetime: errand(0),

@@ -82,15 +82,21 @@ struct OpenBricks {
 }
 
 impl Supply {
-    pub fn new(local: &LocalNode, run: RunId, nodes: &[Peer], bricks_a_node: u64) -> Self {
-        let workers = local.workers();
+    /// For a run in which each node goes through about so many bricks and bytes.
+    pub fn new(
+        local: &LocalNode,
+        run: RunId,
+        nodes: &[Peer],
+        (bricks_a_node, bytes): (u64, u64),
+    ) -> Self {
+        let (workers, verdict) = (local.workers(), local.were_disks_fast.clone());
         Self {
             local: local.clone(),
             run,
             nodes: nodes.into(),
             bricks_a_node,
             open: Mutex::default(),
-            thrift: Thrift::new(&local.platform.disk_meter, workers.cores()),
+            thrift: Thrift::new(&local.platform.disk_meter, workers.cores(), verdict, bytes),
             link: Link::new(workers.cores()),
             disk_queues: (0..workers.disks()).map(|_| <_>::default()).collect(),
         }

@@ -2,9 +2,16 @@
 //!
 //! A stretch that is taken costs several times the CPU of one that is read. So it pays only if the
 //! disk is far slower than the cores, and the link can carry a fair part of the disk's load. Each
-//! run measures both afresh, and shares until it knows.
+//! run measures both afresh. A long one shares until it knows. A short one would be over by then, so it
+//! starts from the node's last verdict on its disks.
 
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use halocline_platform::{DiskLoad, DiskMeter};
 use parking_lot::Mutex;
@@ -16,6 +23,8 @@ use super::link::{FullUse, Link};
 const FAST_RATE_A_CORE: f64 = 75e6;
 /// The disks' rate is measured again once they have moved so many bytes, or been busy for so long.
 const DISK_SAMPLE: (u64, Duration) = (8 << 20, Duration::from_millis(500));
+/// A run that goes through fewer bytes of cells than this on a node is short.
+const SHORT_RUN_BYTES: u64 = 256 << 20;
 /// A link that brings less than this part of that rate is slow.
 const LEAST_LINK_PART: f64 = 0.125;
 /// It is judged by its best sample, since suppliers can hold it up too. Each is this long, and the
@@ -26,6 +35,8 @@ const LINK_REST: Duration = Duration::from_secs(20);
 pub struct Thrift {
     meter: DiskMeter,
     fast_rate: f64,
+    /// The node's, from any run.
+    last_verdict: Arc<AtomicBool>,
     state: Mutex<State>,
 }
 
@@ -39,16 +50,23 @@ struct State {
 }
 
 impl Thrift {
-    pub fn new(meter: &DiskMeter, cores: usize) -> Self {
-        let state = State::new(meter.load());
+    /// For a run that goes through so many `bytes` on this node.
+    pub fn new(meter: &DiskMeter, cores: usize, last_verdict: Arc<AtomicBool>, bytes: u64) -> Self {
+        let is_disk_fast = bytes < SHORT_RUN_BYTES && last_verdict.load(Relaxed);
+        let state = State { is_disk_fast, ..State::new(meter.load()) };
         let fast_rate = FAST_RATE_A_CORE * cores as f64;
-        Self { meter: meter.clone(), fast_rate, state: state.into() }
+        Self { meter: meter.clone(), fast_rate, last_verdict, state: state.into() }
     }
 
     /// Whether the disks are too fast to be worth sparing.
     pub fn is_disk_fast(&self) -> bool {
         let mut state = self.state.lock();
-        state.sample_disk(self.meter.load(), self.fast_rate)
+        let (before, load) = (state.sampled.busy, self.meter.load());
+        let is_fast = state.sample_disk(load, self.fast_rate);
+        if state.sampled.busy != before {
+            self.last_verdict.store(is_fast, Relaxed);
+        }
+        is_fast
     }
 
     /// Whether a link has lately been too slow to be worth using.
@@ -93,6 +111,15 @@ impl State {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_short_run_starts_from_the_last_verdict() {
+        let is_fast = |(was_fast, bytes): (bool, u64)| {
+            Thrift::new(&DiskMeter::new(1), 1, Arc::new(was_fast.into()), bytes).is_disk_fast()
+        };
+        let runs = [(true, 1 << 20), (true, SHORT_RUN_BYTES), (false, 1 << 20)];
+        assert_eq!(runs.map(is_fast), [true, false, false]);
+    }
 
     #[test]
     fn disks_are_fast_by_their_rate_for_each_core_and_may_turn_slow_again() {

@@ -83,7 +83,8 @@ impl Context {
         let sources = Sources::new(&local, &plan, placement.nodes(), spec, account);
         Self {
             stripes: Stripes::new(&local, &spec.stripes, &placement),
-            supply: Supply::new(&local, id, placement.nodes(), sources.bricks_a_node).into(),
+            supply: Supply::new(&local, id, placement.nodes(), (sources.bricks_a_node, bytes))
+                .into(),
             sources,
             routes: Routes::new(local.clone(), plan.layout().clone(), placement),
             restorer: Restorer::new(&local, account, spec.reuse),
