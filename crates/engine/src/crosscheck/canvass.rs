@@ -86,7 +86,8 @@ impl Canvass<'_> {
         let mut second_tries = VecDeque::new();
         // A node that is overdue is not awaited, though its answer still counts.
         let (mut asked, mut awaited) = (FuturesUnordered::new(), Vec::new());
-        let mut patience = None;
+        // To go round one that was slow from the start is no hedge.
+        let (mut patience, mut known_slow) = (None, Vec::new());
         loop {
             let agreed = ballot.winner();
             let wanted = ballot.votes_wanted().saturating_sub(value.is_none().into());
@@ -101,6 +102,7 @@ impl Canvass<'_> {
                 let Some(node) = next.or_else(second_try) else { break };
                 let stamp = self.catalog.roster_stamp().max(ballot.latest_start());
                 asked.push(self.hear(node.clone(), is_spare).map(move |it| (it, is_spare, stamp)));
+                known_slow.extend(self.peers.is_slow(node.id).then_some(node.id));
                 if self.catalog.hears(node.id) {
                     awaited.push(node);
                 }
@@ -134,9 +136,11 @@ impl Canvass<'_> {
                     (value, patience) = (Some(own), Some(self.max_wait + 4 * started.elapsed()));
                 }
                 silent = self.overdue(&awaited, !witnesses.is_empty(), patience) => {
-                    self.account.add(Counter::Hedges, 1);
+                    let is_hedge = silent.is_none_or(|node| !known_slow.contains(&node));
+                    self.account.add(Counter::Hedges, is_hedge.into());
                     awaited.retain(|peer| silent.is_some_and(|node| node != peer.id));
-                    patience = patience.map(|it| if witnesses.is_empty() { 2 * it } else { it });
+                    let is_longer = is_hedge && witnesses.is_empty();
+                    patience = patience.map(|it| if is_longer { 2 * it } else { it });
                 }
             }
         }

@@ -33,6 +33,15 @@ const JUST_SILENT: Range<Duration> = Duration::from_millis(100)..Duration::from_
 /// The hedges that a node may save up, for peers that are neither silent nor known to be slow.
 const HEDGES_SAVED: u32 = 8;
 
+/// How far a peer that answers pings is behind the others.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Lag {
+    /// It is asked last, and gone round where that costs about as much as its own answer would.
+    Slow,
+    /// It has all but stopped, and is gone round at any cost.
+    Stalled,
+}
+
 #[derive(Default)]
 pub struct PeerHealth {
     contacts: BTreeMap<NodeId, Contact>,
@@ -50,8 +59,8 @@ struct Contact {
     pinged: Option<Instant>,
     /// Since when it has left pings open, with no long gap between them.
     tried_since: Option<Instant>,
-    /// When it was last found to be slow.
-    found_slow: Option<Instant>,
+    /// By [`Lag`], when it was last found to have at least that.
+    found_lagging: [Option<Instant>; 2],
 }
 
 impl Contact {
@@ -112,14 +121,16 @@ impl PeerHealth {
     }
 
     /// True if that is news.
-    pub fn note_slow(&mut self, peer: NodeId) -> bool {
-        let is_news = !self.is_slow(peer);
-        self.contacts.entry(peer).or_default().found_slow = Some(Instant::now());
+    pub fn note_lag(&mut self, peer: NodeId, lag: Lag) -> bool {
+        let is_news = !self.lags(peer, lag);
+        let found = &mut self.contacts.entry(peer).or_default().found_lagging;
+        found[..=lag as usize].fill(Some(Instant::now()));
         is_news
     }
 
-    pub fn is_slow(&self, peer: NodeId) -> bool {
-        self.contact(peer).found_slow.is_some_and(|at| at.elapsed() < timeouts::AVOIDANCE)
+    pub fn lags(&self, peer: NodeId, lag: Lag) -> bool {
+        let found = self.contact(peer).found_lagging[lag as usize];
+        found.is_some_and(|at| at.elapsed() < timeouts::AVOIDANCE)
     }
 
     /// Pays for one hedge of a peer that is neither silent nor known to be slow. False if it cannot yet.

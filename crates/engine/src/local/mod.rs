@@ -26,6 +26,7 @@ use halocline_catalog::Catalog;
 use halocline_core::{Digest, ErrorKind, JobId, Peer, Placement, ReplicaSet, Result, error};
 use halocline_platform::{Account, Platform, Share, Workers};
 use halocline_store::{Store, Totals};
+pub use health::Lag;
 pub use line::Line;
 pub use locks::{KeyLock, KeyLocks};
 pub use memory::{DEPTHS, Memory, MemoryUse};

@@ -14,7 +14,7 @@ use tokio::{
 };
 
 use crate::{
-    local::health::PeerHealth,
+    local::health::{Lag, PeerHealth},
     timeouts,
     wire::{Call, Flow, Message, Ping},
 };
@@ -33,7 +33,8 @@ pub struct Peers {
     health: Arc<Mutex<PeerHealth>>,
     /// Told when a peer becomes slow.
     slow_news: Arc<Notify>,
-    /// Further peers that are slow to the callers who use this handle.
+    /// To the callers who use this handle, peers are slow if they have this lag, or are among these.
+    least_lag: Lag,
     avoided: watch::Receiver<BTreeSet<NodeId>>,
     pub throttle: Arc<Throttle>,
 }
@@ -45,6 +46,7 @@ impl Peers {
             catalog,
             health: Arc::default(),
             slow_news: Arc::default(),
+            least_lag: Lag::Slow,
             avoided: watch::channel(BTreeSet::new()).1,
             throttle: Arc::default(),
         }
@@ -53,6 +55,11 @@ impl Peers {
     /// A handle to which these peers are slow too.
     pub fn avoiding(&self, avoided: watch::Receiver<BTreeSet<NodeId>>) -> Self {
         Self { avoided, ..self.clone() }
+    }
+
+    /// A handle to which only stalled peers are slow, for work that costs far more on another node.
+    pub fn patient(&self) -> Self {
+        Self { least_lag: Lag::Stalled, ..self.clone() }
     }
 
     fn scale(&self, plain: Duration) -> Duration {
@@ -187,7 +194,7 @@ impl Peers {
     }
 
     /// The first good answer from peers that would all give the same one. The next is asked when
-    /// the last has failed, fallen silent, been found slow, or taken longer than `max_wait`.
+    /// the last has failed, fallen silent, been found slower than the next, or taken longer than `max_wait`.
     pub async fn any<C: Call>(
         &self,
         peers: Vec<Peer>,
@@ -210,7 +217,8 @@ impl Peers {
         // A node whose disk has stalled answers pings, even once the catalog has retired it.
         peers.sort_by_cached_key(|peer| {
             let is_doubted = self.catalog.doubts(peer.id) || !self.catalog.hears(peer.id);
-            (self.is_silent(peer, timeouts::HEDGE_SILENCE), is_doubted, self.is_slow(peer.id))
+            let lag = (self.is_stalled(peer.id), self.is_slow(peer.id));
+            (self.is_silent(peer, timeouts::HEDGE_SILENCE), is_doubted, lag)
         });
         let awaits_work = Into::<Message>::into(call.clone()).awaits_work();
         let silence = match awaits_work {
@@ -225,11 +233,11 @@ impl Peers {
             let latest =
                 waiting.next().inspect(|&peer| asked.push(ask(peer).map(|reply| (peer.id, reply))));
             let overdue = async {
-                match latest.filter(|_| waiting.len() > 0) {
-                    Some(peer) => tokio::select! {
+                match latest.zip(waiting.as_slice().first()) {
+                    Some((peer, next)) => tokio::select! {
                         biased;
                         () = self.lone_silence(C::CHANNEL, peer, silence) => None,
-                        () = self.slowness(peer.id) => None,
+                        () = self.until(|| self.is_worse(peer.id, next.id)) => None,
                         () = self.impatience(max_wait, &grace) => Some(peer.id),
                     },
                     None => std::future::pending().await,
@@ -241,7 +249,7 @@ impl Peers {
                     Some((winner, Ok(reply))) => {
                         // Other calls to a peer that lost with such a start need not wait as long.
                         if let Some(loser) = late.filter(|&late| late != winner) {
-                            self.note_slow(loser);
+                            self.note_lag(loser, Lag::Stalled);
                         }
                         return Ok(reply);
                     }
@@ -267,22 +275,36 @@ impl Peers {
     }
 
     /// Has this node avoid a peer for a while, in all its calls.
-    pub fn note_slow(&self, peer: NodeId) {
-        if self.health.lock().note_slow(peer) {
+    pub fn note_lag(&self, peer: NodeId, lag: Lag) {
+        if self.health.lock().note_lag(peer, lag) {
             self.slow_news.notify_waiters();
         }
     }
 
     pub fn is_slow(&self, peer: NodeId) -> bool {
-        self.health.lock().is_slow(peer) || self.avoided.borrow().contains(&peer)
+        self.health.lock().lags(peer, self.least_lag) || self.avoided.borrow().contains(&peer)
+    }
+
+    fn is_stalled(&self, peer: NodeId) -> bool {
+        self.health.lock().lags(peer, Lag::Stalled)
+    }
+
+    /// Whether to ask another peer as well. If both are merely slow, that would only double their work.
+    fn is_worse(&self, peer: NodeId, other: NodeId) -> bool {
+        self.is_stalled(peer) || self.is_slow(peer) && !self.is_slow(other)
     }
 
     /// Ends once the peer is known to be slow.
     pub async fn slowness(&self, peer: NodeId) {
+        self.until(|| self.is_slow(peer)).await;
+    }
+
+    /// Waits for something that only news of a slow peer can make true.
+    async fn until(&self, holds: impl Fn() -> bool) {
         let mut avoided = self.avoided.clone();
         loop {
             let news = self.slow_news.notified();
-            if self.is_slow(peer) {
+            if holds() {
                 return;
             }
             tokio::select! {

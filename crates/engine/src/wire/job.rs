@@ -227,8 +227,8 @@ pub struct Report {
     pub finished_after: Option<Duration>,
     pub spent: Spent,
     pub load: Load,
-    /// How long it will take over the passes that it owes to reductions, if it has been asked for any.
-    pub backlog: Option<Duration>,
+    /// None unless it has been asked for a reduction's passes.
+    pub backlog: Option<Passes>,
     /// The bulk replies that it has lately had, in all jobs. It lists none early in a run.
     pub flows: Vec<Flow>,
     /// Its part of the stage's [chart](crate::Chart), while that is watched.
@@ -303,6 +303,15 @@ pub struct Load {
     pub longest_disk_call: Duration,
 }
 
+/// The passes over its own bricks that a node has been asked to make for reductions.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Passes {
+    pub owed: u64,
+    pub done: u64,
+    /// How often one has lately ended.
+    pub interval: Duration,
+}
+
 /// An [`Inflow`](halocline_platform::Inflow), and its sender.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Flow {
@@ -320,6 +329,8 @@ pub type LostShards = BTreeSet<(Stored, u32)>;
 pub struct Outlook {
     /// The nodes that are not to be waited for, if any other will do.
     pub slow: BTreeSet<NodeId>,
+    /// Those of them that have all but stopped.
+    pub stalled: BTreeSet<NodeId>,
     /// The nodes whose [backlogs](Report::backlog) would hold the stage up.
     pub late: BTreeSet<NodeId>,
     /// The shards whose keepers have been stopped, and will take no more from their holders.

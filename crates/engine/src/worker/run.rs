@@ -32,6 +32,7 @@ use super::{
 };
 use crate::{
     Phase,
+    local::Lag,
     source::{Lockstep, Supply},
     timeouts,
     wire::{
@@ -120,13 +121,15 @@ impl Run {
         work.await
     }
 
-    pub fn take_outlook(&self, Outlook { slow, late, unkept, still_for, lost }: &Outlook) {
+    pub fn take_outlook(&self, Outlook { slow, stalled, late, unkept, still_for, lost }: &Outlook) {
         self.maker.exchange().iter().for_each(|exchange| exchange.note_lost(lost));
         unkept
             .iter()
             .filter_map(|&shard| self.context.stripes.held(shard))
             .for_each(Lockstep::dismiss_keepers);
-        slow.iter().for_each(|&node| self.context.local.peers.note_slow(node));
+        for (nodes, lag) in [(stalled, Lag::Stalled), (slow, Lag::Slow)] {
+            nodes.iter().for_each(|&node| self.context.local.peers.note_lag(node, lag));
+        }
         self.context.backlog.note_late(late);
         self.context.progress.note_still_for(*still_for);
     }
@@ -337,7 +340,7 @@ impl Run {
         let (report, reuses) = (progress.report(), progress.reuses_since(seen));
         let (shards, making_time, borrowing_time) = self.context.work.read();
         let load = Load { making_time, borrowing_time, ..report.load };
-        let backlog = self.context.backlog.time_left();
+        let backlog = self.context.backlog.passes();
         Report {
             counts: resources.counts(),
             backlog,

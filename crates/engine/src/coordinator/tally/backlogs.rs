@@ -11,33 +11,45 @@ use std::{
 use halocline_core::NodeId;
 
 use super::rates::median;
-use crate::timeouts;
+use crate::{timeouts, wire::Passes};
 
 /// A node is late if it will outlast the median node by this part of the stage. A pass that moves
 /// costs both ends several times the CPU, so a closer finish would slow all the others.
 const TOLERANCE: f64 = 0.25;
-/// Until this part of the stage has passed, a node's first few bricks would decide.
-const EARLIEST: f64 = 0.1;
+/// Nodes are compared once the median one has made so many passes.
+const LEAST_PASSES: f64 = 8.0;
+/// A late node must be slower than usual too. After one pass, chance may make it seem so by this
+/// many times the usual, and less as the root of their number grows.
+const CHANCE: f64 = 2.0;
 
 #[derive(Default)]
 pub struct Backlogs {
-    /// Each node's [backlog](crate::wire::Report::backlog), in seconds.
-    left: BTreeMap<NodeId, f64>,
+    nodes: BTreeMap<NodeId, Passes>,
     pub late: BTreeSet<NodeId>,
 }
 
 impl Backlogs {
-    pub fn note(&mut self, node: NodeId, backlog: Option<Duration>) {
-        self.left.remove(&node);
-        self.left.extend(backlog.map(|time| (node, time.as_secs_f64())));
+    pub fn note(&mut self, node: NodeId, backlog: Option<Passes>) {
+        self.nodes.remove(&node);
+        self.nodes.extend(backlog.map(|passes| (node, passes)));
     }
 
     /// Decides afresh which nodes are late, in a stage of this age.
     pub fn judge(&mut self, age: Duration) {
-        let (age, usual) = (age.as_secs_f64(), median(self.left.values().copied()).unwrap_or(0.0));
-        let most = usual + TOLERANCE * (age + usual) + timeouts::HICCUP.as_secs_f64();
-        let is_time = age >= EARLIEST * (age + usual);
-        let late = self.left.iter().filter(|&(_, &left)| is_time && left > most);
-        self.late = late.map(|(&node, _)| node).collect();
+        let usual = |of: fn(&Passes) -> f64| median(self.nodes.values().map(of)).unwrap_or(0.0);
+        let (usual_left, usual_interval) = (usual(left), usual(|it| it.interval.as_secs_f64()));
+        let margin = TOLERANCE * (age.as_secs_f64() + usual_left) + timeouts::HICCUP.as_secs_f64();
+        let is_measured = usual(|it| it.done as f64) >= LEAST_PASSES;
+        let is_late = |passes: &Passes| {
+            let by_chance = 1.0 + TOLERANCE / 2.0 + CHANCE / (1.0 + passes.done as f64).sqrt();
+            let is_slower = passes.interval.as_secs_f64() > by_chance * usual_interval;
+            is_measured && is_slower && left(passes) > usual_left + margin
+        };
+        self.late = self.nodes.iter().filter(|it| is_late(it.1)).map(|it| *it.0).collect();
     }
+}
+
+/// The seconds that a node will take over those that it owes.
+fn left(passes: &Passes) -> f64 {
+    passes.owed as f64 * passes.interval.as_secs_f64()
 }

@@ -454,8 +454,10 @@ impl<'a> Tally<'a> {
         slow.retain(|&node| !self.roll.verdict(node).is_lost());
         let lost = self.losses.iter().flat_map(|(losses, _)| &losses.shards).copied().collect();
         let late = self.backlogs.late.clone();
+        let stalled = slow.iter().copied().filter(|&node| self.speeds.is_stalled(node)).collect();
         Outlook {
             slow,
+            stalled,
             late,
             unkept: self.unkept.clone(),
             still_for: self.speeds.still_for(),

@@ -41,6 +41,8 @@ const ONE_SICK_IN: usize = 6;
 /// The part of the median speed below which a node becomes slow, and above which it ceases to be.
 const SLOW: f64 = 0.55;
 const RECOVERED: f64 = 0.75;
+/// The part below which it has all but stopped.
+const STALLED: f64 = 0.15;
 
 /// What is known of one node.
 #[derive(Default)]
@@ -60,6 +62,8 @@ struct Track {
     /// Whether its last report showed work, with more to come.
     is_busy: bool,
     is_slow: bool,
+    /// Whether it is slow for having all but stopped.
+    is_stalled: bool,
 }
 
 pub struct Speeds {
@@ -145,10 +149,16 @@ impl Speeds {
         self.links.judge(now);
         for (&node, track) in &mut self.tracks {
             track.is_overdue |= track.overdue(self.awake_since, now).as_secs_f64() > longest_wait;
-            let is_slow = track.is_overdue
+            let lags_under = |part: f64| {
+                let is_under = |usual| track.speed.rate().is_some_and(|it| it < part * usual);
+                usual.is_some_and(|usual| track.lags(usual, longest_wait) && is_under(usual))
+            };
+            let is_stalled = track.is_overdue
                 || track.open_call() > longest_wait
-                || usual.is_some_and(|usual| track.lags(usual, longest_wait))
+                || lags_under(STALLED)
                 || self.links.slow_pace(node, now).is_some();
+            let is_slow = is_stalled || lags_under(RECOVERED);
+            track.is_stalled = is_stalled;
             if std::mem::replace(&mut track.is_slow, is_slow) != is_slow {
                 tracing::info!(%node, "a node is {}slow", if is_slow { "" } else { "no longer " });
             }
@@ -197,6 +207,10 @@ impl Speeds {
 
     pub fn is_slow(&self, node: NodeId) -> bool {
         self.tracks.get(&node).is_some_and(|track| track.is_slow)
+    }
+
+    pub fn is_stalled(&self, node: NodeId) -> bool {
+        self.tracks.get(&node).is_some_and(|track| track.is_stalled)
     }
 
     pub fn slow(&self) -> BTreeSet<NodeId> {

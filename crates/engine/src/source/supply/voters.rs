@@ -22,6 +22,7 @@ use tokio::{
 
 use super::{Lockstep, Supply, link::Turn};
 use crate::{
+    local::{Lag, Peers},
     source::{Run, Source},
     timeouts,
     wire::{Errand, GetStretch, Need, StretchName},
@@ -94,7 +95,10 @@ impl Voters {
     }
 
     fn is_sound(&self, node: &Peer, silence: Duration) -> bool {
-        let peers = &self.supply.local.peers;
+        self.is_sound_to(&self.supply.local.peers, node, silence)
+    }
+
+    fn is_sound_to(&self, peers: &Peers, node: &Peer, silence: Duration) -> bool {
         !peers.is_slow(node.id)
             && (node == self.supply.local.me() || !peers.is_silent(node, silence))
     }
@@ -146,8 +150,12 @@ impl Wanted {
     }
 
     /// Those of some nodes that are sound, from the one to which the stretch is dealt.
-    fn in_turn(&self, mut nodes: Vec<Peer>) -> Vec<Peer> {
-        nodes.retain(|node| self.voters.is_sound(node, timeouts::HEDGE_SILENCE));
+    fn in_turn(&self, nodes: Vec<Peer>) -> Vec<Peer> {
+        self.in_turn_to(&self.source.local.peers, nodes)
+    }
+
+    fn in_turn_to(&self, peers: &Peers, mut nodes: Vec<Peer>) -> Vec<Peer> {
+        nodes.retain(|node| self.voters.is_sound_to(peers, node, timeouts::HEDGE_SILENCE));
         nodes.sort_by_key(|node| node.id);
         let first = self.turn % nodes.len().max(1);
         nodes.rotate_left(first);
@@ -237,17 +245,21 @@ impl Wanted {
         }
     }
 
-    /// Asks each sound lender in turn, and then a proxy.
+    /// Asks each sound lender in turn, and then a proxy. If all are slow, it draws on all.
     async fn borrow(&self) -> Option<Vec<Bytes>> {
         let Self { voters, source, run, .. } = self;
         let (nodes, holders) = (&voters.supply.nodes, source.holders());
         // Replicas that have copies mostly read them for themselves.
         let others = if voters.must_share(source) { voters.ids() } else { Vec::new() };
-        for lender in self.in_turn(holders.clone()) {
+        let (peers, mut lenders) = (&source.local.peers, self.in_turn(holders.clone()));
+        if lenders.is_empty() && source.rebuilder.is_none() {
+            lenders = self.in_turn_to(&peers.patient(), holders.clone());
+        }
+        for lender in lenders {
             match self.ask_in_turn(&lender, self.call(others.clone()), timeouts::SLOW_READ).await {
                 Ok(tiles) => return Some(tiles),
                 // Other stretches need not wait as long for a disk that has stalled.
-                Err(Miss::Late) if holders.len() > 1 => source.local.peers.note_slow(lender.id),
+                Err(Miss::Late) if holders.len() > 1 => peers.note_lag(lender.id, Lag::Stalled),
                 Err(_) => {}
             }
         }
@@ -276,7 +288,11 @@ impl Wanted {
             None => Some(supply.link.turn_for_lacking(supplier.id, self.run.most_bytes()).await),
             Some(_) => None,
         };
-        if !self.voters.is_sound(supplier, timeouts::HEDGE_SILENCE) {
+        if !self.voters.is_sound_to(
+            &source.local.peers.patient(),
+            supplier,
+            timeouts::HEDGE_SILENCE,
+        ) {
             return Err(Miss::Failed);
         }
         let tiles = ask(source, supplier, call, timeouts::HEDGE_SILENCE, patience).await?;
@@ -291,7 +307,7 @@ enum Miss {
     Late,
 }
 
-/// Asks once, and gives up when the supplier is slow, has been silent for so long, or is this late.
+/// Asks once, and gives up when the supplier has stalled, has been silent for so long, or is this late.
 async fn ask(
     Source { local, account, .. }: &Source,
     supplier: &Peer,
@@ -299,11 +315,12 @@ async fn ask(
     silence: Duration,
     patience: Duration,
 ) -> Result<Vec<Bytes>, Miss> {
+    let patient = local.peers.patient();
     tokio::select! {
         biased;
         tiles = local.peers.send(supplier, call, Some(account)) => tiles.or(Err(Miss::Failed)),
         () = local.peers.silence(supplier, silence) => Err(Miss::Failed),
-        () = local.peers.slowness(supplier.id) => Err(Miss::Failed),
+        () = patient.slowness(supplier.id) => Err(Miss::Failed),
         () = local.peers.wait(patience) => Err(Miss::Late),
     }
 }

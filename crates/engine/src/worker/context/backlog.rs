@@ -15,7 +15,10 @@ use tokio::{
     time::Instant,
 };
 
-use crate::local::{Line, LocalNode, Peers};
+use crate::{
+    local::{Line, LocalNode, Peers},
+    wire::Passes,
+};
 
 /// A pass's time is taken over about this part of those so far, or at least this many.
 const PART_REMEMBERED: f64 = 1.0 / 3.0;
@@ -75,11 +78,12 @@ impl Backlog {
     }
 
     /// See [`Report::backlog`](crate::wire::Report::backlog).
-    pub fn time_left(&self) -> Option<Duration> {
+    pub fn passes(&self) -> Option<Passes> {
         let mut pace = self.pace.lock();
         let &mut Pace { owed, done, recent: (passes, seconds), .. } = pace.update();
         // Those that are under way count as one.
-        (owed + done > 0).then(|| Duration::from_secs_f64(owed as f64 * seconds / (passes + 1.0)))
+        let interval = Duration::from_secs_f64(seconds / (passes + 1.0));
+        (owed + done > 0).then_some(Passes { owed, done, interval })
     }
 }
 

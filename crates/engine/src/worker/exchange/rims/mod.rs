@@ -123,7 +123,9 @@ impl ArrayRims {
             max_wait: timeouts::SLOW_SUMMARY,
         };
         let own = async { Ok(self.found(id, Want::Cells, Some(survey)).await?.vote) };
-        crosscheck.check(Role::Author, claim, own, |&vote| vote).await.map(Some)
+        // A slow witness only looks its hash up, where a spare must borrow the whole brick.
+        let peers = context.local.peers.patient();
+        crosscheck.check_among(&peers, Role::Author, claim, own, |&vote| vote).await.map(Some)
     }
 
     fn is_worth_cutting(&self) -> bool {
