@@ -37,7 +37,10 @@ pub use settings::{Rims, Settings, Sharing, Striping};
 pub use tiles::*;
 use tokio::{sync::Notify, time::sleep};
 
-use crate::{source::Cache, timeouts};
+use crate::{
+    source::{Cache, Crowds},
+    timeouts,
+};
 
 /// A handle to the services of the node that this process runs.
 #[derive(Clone)]
@@ -52,6 +55,7 @@ pub struct Services {
     pub peers: Peers,
     pub memory: Memory,
     pub stretches: Cache,
+    pub crowds: Crowds,
     pub row_heads: RowHeads,
     /// What the last run to measure them found.
     pub were_disks_fast: Arc<AtomicBool>,
@@ -82,6 +86,7 @@ impl LocalNode {
             peers: Peers::new(platform.network.clone(), catalog.clone()),
             memory: Memory::new(settings.memory_bytes),
             stretches: Cache::new(settings.memory_bytes),
+            crowds: Crowds::default(),
             row_heads: RowHeads::default(),
             were_disks_fast: Arc::default(),
             deadlines: <_>::default(),

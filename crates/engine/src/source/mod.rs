@@ -8,6 +8,7 @@
 //! A peer [serves](serve) a run with one turn on a core and some of its memory for replies, and
 //! waits for no other node. So a taker may hold any turn and any other memory while it waits.
 
+mod crowds;
 mod open;
 mod places;
 mod rebuild;
@@ -24,6 +25,7 @@ use tokio::time::timeout;
 
 use self::rebuild::Rebuilder;
 pub use self::{
+    crowds::Crowds,
     open::{OpenBrick, Sequence},
     places::Places,
     run::{Run, run_length},

@@ -1,11 +1,12 @@
 //! A *run*: the tiles of one brick that one request or one turn on a core takes.
 
-use halocline_core::{Counter, DType, Result, TILE_CELLS, Tiling, ensure, error};
+use halocline_core::{Counter, DType, Digest, Result, TILE_CELLS, Tiling, ensure, error};
 use halocline_store::Buffer;
 
 use super::{Source, serve::read_tiles};
 use crate::{
     Witnesses,
+    local::Sharing,
     wire::{BATCH_TILES, GetTiles, Named, StoredTile},
 };
 
@@ -36,9 +37,30 @@ impl Run {
         self.tiles.chunks(length).map(|tiles| self.only(tiles)).collect()
     }
 
-    /// The most bytes that its cells can take.
+    /// Its tiles, in runs with at most so many bytes of cells, or with one tile. Those at a brick's
+    /// edge can be far smaller than the rest.
+    pub(super) fn split_by_bytes(&self, most_bytes: u64) -> Vec<Self> {
+        let (mut runs, longest) = (Vec::new(), run_length(&self.part));
+        let (mut start, mut bytes) = (0, 0);
+        for (nth, more) in self.tile_bytes().enumerate() {
+            if nth > start && (bytes + more > most_bytes || nth - start == longest) {
+                runs.push(self.only(&self.tiles[start..nth]));
+                (start, bytes) = (nth, 0);
+            }
+            bytes += more;
+        }
+        runs.extend((start < self.tiles.len()).then(|| self.only(&self.tiles[start..])));
+        runs
+    }
+
+    /// The bytes that its cells take.
     pub(super) fn most_bytes(&self) -> u64 {
-        self.tiles.len() as u64 * self.part.largest_tile() * self.dtype.size() as u64
+        self.tile_bytes().sum()
+    }
+
+    fn tile_bytes(&self) -> impl Iterator<Item = u64> {
+        let (positions, size) = (self.part.positions(), self.dtype.size() as u64);
+        self.tiles.iter().map(move |&it| self.part.tile(&positions.point(it)).cells() * size)
     }
 
     fn only(&self, tiles: &[u64]) -> Self {
@@ -120,9 +142,12 @@ impl Source {
         must_check: bool,
         take: impl FnOnce(Vec<StoredTile>) -> T + Clone + Send + 'static,
     ) -> Result<T> {
+        if must_check {
+            self.local.crowds.forget();
+        }
         let (workers, share, take_sent) = (self.local.workers(), self.account.share, take.clone());
         let sent = async {
-            let tiles = self.fetch(run, must_check).await?;
+            let tiles = self.fetch_once(run, must_check).await?;
             Ok(workers.compute(share, move || take_sent(tiles)).await)
         };
         if !self.is_held {
@@ -133,6 +158,17 @@ impl Source {
         let own =
             workers.compute(share, move || read_tiles(&local, call, false, &account).map(take));
         self.own_or_sent(async { self.local.catalog.unless_stalled(own).await? }, sent).await
+    }
+
+    /// The same as [`Self::fetch`], but clients that read the same run at once share one.
+    async fn fetch_once(&self, run: &Run, must_check: bool) -> Result<Vec<StoredTile>> {
+        let (local, fetch) = (&self.local, Box::pin(self.fetch(run, must_check)));
+        let is_clients = matches!(run.brick, Named::InManifest { .. });
+        if must_check || !is_clients || local.settings.sharing == Sharing::Never {
+            return fetch.await;
+        }
+        let name = Digest::of_value(&(self.shard, run.brick, &run.part.region, &run.tiles));
+        local.crowds.share(name, &local.memory, fetch).await
     }
 
     /// Has a peer send a run.

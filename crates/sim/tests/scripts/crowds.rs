@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use halocline_core::{NodeId, Region};
-use halocline_engine::Engine;
+use halocline_engine::{Engine, Sharing};
 use halocline_platform::{Channel, Handler};
 use halocline_reference::Array;
 use halocline_sim::{Cluster, RELAY_SEEDS, Setup};
@@ -48,13 +48,36 @@ impl Handler for SlowSender {
     }
 }
 
+/// Its readers load the replicas as if each wanted other cells.
+fn without_sharing() -> Setup {
+    let mut setup = Setup::new(0);
+    setup.settings.sharing = Sharing::Never;
+    setup
+}
+
 #[test]
 fn readers_of_one_cell_are_spread_and_queued_and_share_their_calls_to_the_catalog() {
+    read_one_cell(without_sharing(), |Counts { catalog_calls, unsent, sent }| {
+        assert_eq!(sent.len(), 3);
+        assert!(sent.values().all(|&sent| sent > READERS / 4), "{sent:?}");
+        assert!(unsent.values().all(|&(_, peak)| peak <= 8), "{unsent:?}");
+        assert!(*catalog_calls < READERS / 5, "{catalog_calls} calls to the catalog");
+    });
+}
+
+#[test]
+fn readers_of_one_cell_share_its_fetching() {
+    read_one_cell(Setup::new(0), |Counts { sent, .. }| {
+        assert!(sent.values().sum::<usize>() < READERS / 100, "{sent:?}");
+    });
+}
+
+/// Has a crowd read through a node that lacks the cell.
+fn read_one_cell(setup: Setup, check: fn(&Counts)) {
     let counts = Arc::new(Mutex::new(Counts::default()));
     let counter = counts.clone();
-    let cluster = Cluster::with_handler(Setup::new(0), move |engine| {
-        Arc::new(SlowSender(engine, counter.clone()))
-    });
+    let cluster =
+        Cluster::with_handler(setup, move |engine| Arc::new(SlowSender(engine, counter.clone())));
     play(&cluster, async |_, source| {
         let has_shards = |node: &usize| {
             let prefix = format!("shards/{}.0.0/", source.cells.job);
@@ -71,12 +94,7 @@ fn readers_of_one_cell_are_spread_and_queued_and_share_their_calls_to_the_catalo
         });
         let cells: Vec<Vec<u8>> = crowd.await.unwrap();
         assert!(cells.iter().all(|cell| *cell == cells[0]));
-
-        let Counts { catalog_calls, unsent, sent } = &*counts.lock();
-        assert_eq!(sent.len(), 3);
-        assert!(sent.values().all(|&sent| sent > READERS / 4), "{sent:?}");
-        assert!(unsent.values().all(|&(_, peak)| peak <= 8), "{unsent:?}");
-        assert!(*catalog_calls < READERS / 5, "{catalog_calls} calls to the catalog");
+        check(&counts.lock());
     });
 }
 
@@ -110,7 +128,7 @@ fn a_long_plan_reaches_its_workers_over_slow_links() {
 
 #[test]
 fn readers_of_cells_on_slow_links_leave_the_leader_in_place() {
-    let cluster = Cluster::new(Setup::new(0));
+    let cluster = Cluster::new(without_sharing());
     cluster.net.slow_links().honour_priority();
     read_cells_over_slow_links(&cluster);
 }
@@ -118,7 +136,7 @@ fn readers_of_cells_on_slow_links_leave_the_leader_in_place() {
 #[test]
 #[should_panic(expected = "the leader was deposed")]
 fn open_readers_of_cells_on_slow_links_that_ignore_priority_leave_the_leader_in_place() {
-    read_cells_over_slow_links(&Cluster::new(Setup::new(0)));
+    read_cells_over_slow_links(&Cluster::new(without_sharing()));
 }
 
 fn read_cells_over_slow_links(cluster: &Cluster) {

@@ -68,21 +68,21 @@ impl Window {
         is_cold: bool,
     ) -> Self {
         // No length depends on how any copy is compressed.
-        let (tile_bytes, longest) =
-            (all.part.largest_tile() * all.dtype.size() as u64, run_length(&all.part));
-        let stretch = ((STRETCH_BYTES / tile_bytes) as usize).clamp(1, longest);
-        let (length, reserved) = match &source.voters {
+        let stretches = || all.split_by_bytes(STRETCH_BYTES);
+        let (unasked, reserved) = match &source.voters {
             Some(voters) if voters.lockstep.is_some() => {
-                (stretch, (STRETCHES_IN_STEP as u64 * STRETCH_BYTES, STRETCHES_IN_STEP))
+                (stretches(), (STRETCHES_IN_STEP as u64 * STRETCH_BYTES, STRETCHES_IN_STEP))
             }
-            Some(_) => (stretch, (RESERVED_BYTES, MOST_STRETCHES)),
+            Some(_) => (stretches(), (RESERVED_BYTES, MOST_STRETCHES)),
             None => {
                 let parts = if source.account.priority().is_small() { 1 } else { PARTS };
-                let bytes = (RUNS_AHEAD * longest) as u64 * tile_bytes;
-                (longest.div_ceil(parts), (bytes, RUNS_AHEAD * parts))
+                let longest = run_length(&all.part);
+                let cells = (RUNS_AHEAD * longest) as u64 * all.part.largest_tile();
+                let bytes = cells * all.dtype.size() as u64;
+                (all.split(longest.div_ceil(parts)), (bytes, RUNS_AHEAD * parts))
             }
         };
-        let (unasked, turn) = (all.split(length).into(), entry.hash.number() as u32 as usize);
+        let (unasked, turn) = (unasked.into(), entry.hash.number() as u32 as usize);
         if let (Some(voters), Some(own)) = (&source.voters, &own)
             && own.is_worth_preloading(&all.tiles, source.account.priority())
         {
