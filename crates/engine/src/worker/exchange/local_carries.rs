@@ -59,7 +59,7 @@ pub struct ColumnTurn<'a> {
 }
 
 impl LocalCarries {
-    /// None unless the formula scans along time, and this node has a few whole columns for each core.
+    /// None unless the formula scans along time, and this node has well over a whole column for each core.
     /// With fewer, going through each column in turn would leave cores idle.
     pub fn of(context: &Arc<Context>, plan: &Arc<FormulaPlan>) -> Option<Self> {
         let (layout, time) = (plan.layout(), plan.time_axis());
@@ -75,7 +75,7 @@ impl LocalCarries {
         let cross_section: u64 = across.map(|axis| cuts[axis].brick.min(cells.len(axis))).product();
         let columns = layout.positions(cells).with(time, 0..1).cells();
         let copies = columns * u64::from(context.local.catalog.copies());
-        let needed = (2 * context.local.workers().cores() + 2) * context.routes.nodes().len();
+        let needed = (3 * context.local.workers().cores() / 2 + 3) * context.routes.nodes().len();
         let has_enough = layout.deals_columns() && copies >= needed as u64;
         if !has_enough || cuts[time].pieces() > 1 || cross_section > MOST_CELLS {
             return None;
