@@ -67,5 +67,5 @@ I had not run the engine's tests after changing a type that messages hold.
 - A pause is work but not progress, so an attempt ends if no brick is finished for an hour. Nothing tests that a slow function leaves small jobs their turns, or keeps its node from seeming slow.
 - A job still enters the queue as small by its bytes, whatever its function costs.
 - An endless loop in a line of 14,600 cells has about 240 million turns, which may take minutes.
-- A pass with scratch reserves at least 40 MiB, however little it uses.
+- A program with scratch reserves at least 40 MiB, however little it uses. So the planner stores the result of one before it runs another, since two in a pass were refused on small nodes.
 - Whole lines are transposed by their gather, and back by the interpreter. A grid with the lines' axes first would need neither.

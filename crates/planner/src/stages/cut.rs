@@ -9,6 +9,8 @@ use crate::graph::Id;
 
 /// Scans, stencils and reductions in one stage. Each holds a carry or a halo while a brick is made.
 const EXCHANGES: usize = 8;
+/// The memory that the programs of one stage may reserve together. One with arrays takes most of it.
+const PROGRAMS_BYTES: u64 = 56 << 20;
 /// Times that each operator's choice is weighed.
 const SWEEPS: usize = 2;
 
@@ -51,6 +53,11 @@ pub fn below(operators: &BTreeMap<Id, Operator>, top: Id, stops: impl Fn(Id) -> 
     found
 }
 
+/// Whether an operator holds more than its tiles while a brick is made.
+fn holds(operator: &Operator) -> bool {
+    operator.exchanges() || operator.run().is_some()
+}
+
 struct Cut<'a> {
     model: &'a Model,
     operators: &'a BTreeMap<Id, Operator>,
@@ -66,14 +73,22 @@ impl Cut<'_> {
         below(self.operators, top, |id| self.is_stored[id])
     }
 
-    /// Those that a stage would run to make `top`.
-    fn exchanges(&self, top: Id) -> Vec<Id> {
-        let runs = |&id: &Id| self.operators[&id].exchanges() && (id == top || !self.is_stored[id]);
+    /// The exchanges and the users' programs that a stage would run to make `top`.
+    fn holders(&self, top: Id) -> Vec<Id> {
+        let runs = |&id: &Id| holds(&self.operators[&id]) && (id == top || !self.is_stored[id]);
         self.below(top).into_iter().filter(runs).collect()
     }
 
-    /// Whether one stage cannot have all these exchanges.
-    fn are_too_many(&self, exchanges: &[Id]) -> bool {
+    /// Whether one stage cannot have them all.
+    fn are_too_many(&self, holders: &[Id]) -> bool {
+        let programs = Vec::from_iter(holders.iter().filter_map(|id| self.operators[id].run()));
+        if programs.len() > 1
+            && programs.iter().map(|it| it.memory_bytes).sum::<u64>() > PROGRAMS_BYTES
+        {
+            return true;
+        }
+        let exchanges =
+            Vec::from_iter(holders.iter().copied().filter(|id| self.operators[id].exchanges()));
         let held = exchanges.iter().map(|&id| self.model.0[id].held).fold(0, u64::saturating_add);
         // Nothing else may wait for a chain of states, or hold one up.
         let is_chain = |id: &Id| matches!(self.operators[id].action, Action::Recur(_));
@@ -98,14 +113,14 @@ impl Cut<'_> {
     }
 
     fn keep_stages_short(&mut self) {
-        // Any other has the exchanges of its one input.
-        let adds = |it: &Operator| it.exchanges() || it.inputs.len() > 1;
+        // Any other has the holders of its one input.
+        let adds = |it: &Operator| holds(it) || it.inputs.len() > 1;
         for (&top, _) in self.operators.iter().filter(|(_, operator)| adds(operator)) {
-            while self.are_too_many(&self.exchanges(top)) {
+            while self.are_too_many(&self.holders(top)) {
                 let is_free =
                     |&id: &Id| id != top && self.model.0[id].may_store && !self.is_stored[id];
                 let inner = self.below(top).into_iter().filter(is_free);
-                let longest = inner.max_by_key(|&id| self.exchanges(id).len());
+                let longest = inner.max_by_key(|&id| self.holders(id).len());
                 self.is_stored[longest.expect("there are several")] = true;
             }
         }
@@ -117,15 +132,15 @@ impl Cut<'_> {
     }
 
     fn stage_cost(&self, root: Id) -> f64 {
-        let (costs, exchanges) = (&self.model.0, self.exchanges(root));
-        if self.are_too_many(&exchanges) {
+        let (costs, holders) = (&self.model.0, self.holders(root));
+        if self.are_too_many(&holders) {
             return f64::INFINITY;
         }
         let inputs = |top: Id| -> f64 {
             let each = |id: Id| if self.is_stored[id] { costs[id].read } else { costs[id].compute };
             self.below(top).into_iter().filter(|&id| id != top).map(each).sum()
         };
-        let again: f64 = exchanges.into_iter().map(|id| costs[id].repeat * inputs(id)).sum();
+        let again: f64 = holders.into_iter().map(|id| costs[id].repeat * inputs(id)).sum();
         inputs(root) + again + costs[root].compute + costs[root].store
     }
 }

@@ -174,3 +174,16 @@ fn an_iterated_stencil_repeats_no_earlier_stage() {
     let stages = stages(&sea(), plan.into());
     assert_eq!(stages.concat().matches("add").count(), 80, "{stages:#?}");
 }
+
+#[test]
+fn programs_share_a_stage_unless_their_arrays_could_need_too_much_memory_together() {
+    let run = |scratch: Value| {
+        let cell = json!([{"type": "float32"}]);
+        let body =
+            json!([["store", ["output", 0], ["int64", 0], ["load", ["input", 0], ["int64", 0]]]]);
+        json!({"op": "run", "program": {"inputs": cell, "outputs": cell, "scratch": scratch, "body": body}})
+    };
+    let (plain, large) = (run(json!([])), run(json!([{"type": "bool"}])));
+    assert_eq!(stages(&sea(), json!([plain, large, plain])), ["read sst@1, run, run, run"]);
+    assert_eq!(stages(&sea(), json!([large, large])), ["read sst@1, run", "read stage 1, run"]);
+}
