@@ -17,6 +17,7 @@ from ._products import corr, cov, dot
 from ._reductions import GroupBy
 from ._regrid import Regridder
 from ._rolling import Cumulative, Rolling, RollingExp
+from ._seams import Seams
 from ._weighted import Weighted
 from .array import Array
 from .client import Client, connect
@@ -69,6 +70,7 @@ __all__ = [
     "Regridder",
     "Rolling",
     "RollingExp",
+    "Seams",
     "Unauthenticated",
     "Unavailable",
     "Unsupported",

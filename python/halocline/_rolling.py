@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING
 
 from ._builder import narrowed
 from ._lacking import Familiar
+from ._seams import Seams, in_order, seams_for, without_sign
 from .errors import Invalid
 
 if TYPE_CHECKING:
@@ -18,12 +19,17 @@ class Rolling(Familiar):
     """A moving window. Missing cells in it are skipped. Integers give float64."""
 
     def __init__(
-        self, subject: Plan, axes: Mapping[str, Mapping[str, int]], min_periods: int | None
+        self,
+        subject: Plan,
+        axes: Mapping[str, Mapping[str, int]],
+        min_periods: int | None,
+        seams: Seams | None,
     ) -> None:
         """`axes` has the `rolling` step's `window`, `center` and `periodic` for each dimension."""
         self._subject = subject
         self._axes = axes
         self._min_periods = min_periods
+        self._seams = seams
 
     def sum(self) -> Plan:
         """The total of each window."""
@@ -49,7 +55,7 @@ class Rolling(Familiar):
         """The middle value of each window, which has at most 1,024 cells."""
         from ._functions.ordering import rolling_median  # noqa: PLC0415 - it imports plans.
 
-        result = rolling_median(self._subject, self._axes, self._least())
+        result = rolling_median(self._subject, self._axes, self._least(), self._seams)
         return result._then("keep_attrs", of=self._subject._step)
 
     def var(self, ddof: int = 0) -> Plan:
@@ -66,21 +72,31 @@ class Rolling(Familiar):
 
     def _variance(self, op: str, ddof: int) -> Plan:
         windows = [{"dim": dim, **axis} for dim, axis in self._axes.items()]
-        return self._subject._then(op, windows=windows, min_periods=self._min_periods, ddof=ddof)
+        return self._subject._then(
+            op,
+            windows=windows,
+            min_periods=self._min_periods,
+            ddof=ddof,
+            **seams_for(self._subject, self._seams),
+        )
 
     def _fold(self, fold: str) -> Plan:
         if len(self._axes) == 1:
-            return self._along(self._subject, next(iter(self._axes)), fold, self._min_periods)
+            return self._along(
+                self._subject, next(iter(self._axes)), fold, self._seams, self._min_periods
+            )
         least, is_sum = self._least(), fold in ("sum", "mean")
         result = self._subject.astype(float) if is_sum else self._subject
         count = self._subject.notnull()
-        for done, dim in enumerate(self._axes):
+        for done, dim in enumerate(in_order(list(self._axes), self._seams)):
             if is_sum and done:
                 # The next sum would leave out the NaN of inf + -inf. It makes the count -inf.
                 count = count.where(result.notnull() | (count <= 0), -math.inf)
-            count = self._along(count, dim, "sum")
+            count = self._along(count, dim, "sum", without_sign(self._seams))
             result = (
-                count if fold == "count" else self._along(result, dim, "sum" if is_sum else fold)
+                count
+                if fold == "count"
+                else self._along(result, dim, "sum" if is_sum else fold, self._seams)
             )
         result = _mean(self._subject, result, count) if fold == "mean" else result
         return narrowed(result.where(count >= least), self._subject.dtype)
@@ -92,8 +108,17 @@ class Rolling(Familiar):
             raise Invalid(f"min_periods must be from 1 to the window's {cells} cells, not {least}")
         return least
 
-    def _along(self, plan: Plan, dim: str, fold: str, min_periods: int | None = 1) -> Plan:
-        return plan._then("rolling", dim=dim, **self._axes[dim], min_periods=min_periods, fold=fold)
+    def _along(
+        self, plan: Plan, dim: str, fold: str, seams: Seams | None, min_periods: int | None = 1
+    ) -> Plan:
+        return plan._then(
+            "rolling",
+            dim=dim,
+            **self._axes[dim],
+            min_periods=min_periods,
+            fold=fold,
+            **seams_for(plan, seams),
+        )
 
 
 class Cumulative(Familiar):

@@ -10,6 +10,7 @@ from numpy.typing import ArrayLike
 
 from ._builder import Builder, Operand, in_cells, names
 from ._rolling import Rolling
+from ._seams import Seams, in_order, seams_for
 from ._strict import flag
 from .errors import Invalid
 
@@ -29,6 +30,8 @@ class Windows(Builder):
         passes: int = 1,
         periodic: bool | str | Sequence[str] | Mapping[str, bool] = (),
         center_weight: float = 1.0,
+        *,
+        seams: Seams | None = None,
     ) -> Plan:
         """The 5-point mean over two dimensions. Missing cells stay missing, and weigh nothing.
 
@@ -38,11 +41,12 @@ class Windows(Builder):
             periodic: Those of `dims` that wrap round, such as longitude. True means both, and a
                 mapping says it of each by name.
             center_weight: The centre's weight. Each neighbour weighs 1.
+            seams: How the grid's edges meet.
         """
         both = names(dims)
         wrapping = _chosen("periodic", periodic, both)
         arguments = {"passes": passes, "periodic": wrapping, "center_weight": center_weight}
-        return self._then("smooth", dims=both, **arguments)
+        return self._then("smooth", dims=both, **arguments, **seams_for(self, seams))
 
     def rolling(
         self,
@@ -50,6 +54,7 @@ class Windows(Builder):
         min_periods: int | None = None,
         center: bool | Mapping[str, bool] = False,
         periodic: bool | str | Sequence[str] | Mapping[str, bool] = False,
+        seams: Seams | None = None,
         **window: int,
     ) -> Rolling:
         """A moving window, as in `rolling(time=84).sum()` or `rolling(lat=3, lon=3).mean()`.
@@ -60,6 +65,7 @@ class Windows(Builder):
             center: Puts the window around its cell, on all dimensions or by name. Otherwise it
                 ends there.
             periodic: The dimensions that wrap round, or True for all, or a mapping by name.
+            seams: How the grid's edges meet.
             **window: Each dimension, and the window's width in cells.
         """
         # A dimension may itself be called "dim".
@@ -74,32 +80,49 @@ class Windows(Builder):
             name: {"window": n, "center": name in centered, "periodic": name in wrapping}
             for name, n in widths.items()
         }
-        return Rolling(self._itself, axes, min_periods)
+        return Rolling(self._itself, axes, min_periods, seams)
 
     def shift(
         self,
         shifts: Mapping[str, int] | None = None,
         /,
         fill_value: Operand | None = None,
+        seams: Seams | None = None,
         **more: int,
     ) -> Plan:
         """Moves cells but not labels: `time=1` gives each cell the one before it.
 
-        Cells from beyond the edge are `fill_value`, or else missing.
+        Cells from beyond the edge are `fill_value`, or else missing, unless `seams` lead on.
         """
         plan, distances = self._itself, {**(shifts or {}), **more}
         if not distances and fill_value is not None:
             raise Invalid("shift needs a dimension and a distance, as in time=1")
-        for dim, by in distances.items():
-            plan = plan._then("shift", dim=dim, by=by, fill_value=self._operand(fill_value))
+        options = {"fill_value": self._operand(fill_value), **seams_for(self, seams)}
+        for dim in in_order(list(distances), seams):
+            plan = plan._then("shift", dim=dim, by=distances[dim], **options)
         return plan
 
-    def diff(self, dim: str, n: int = 1, label: Literal["upper", "lower"] = "upper") -> Plan:
-        """Each cell less the one before it, `n` times over. The dimension loses `n` cells."""
-        return self._then("diff", dim=dim, n=n, label=label)
+    def diff(
+        self,
+        dim: str,
+        n: int = 1,
+        label: Literal["upper", "lower"] = "upper",
+        *,
+        seams: Seams | None = None,
+    ) -> Plan:
+        """Each cell less the one before it, `n` times over. The dimension loses `n` cells.
+
+        If `seams` give the dimension any, it loses none, and a cell with no neighbour is missing.
+        """
+        return self._then("diff", dim=dim, n=n, label=label, **seams_for(self, seams))
 
     def differentiate(
-        self, coord: str, edge_order: Literal[1, 2] = 1, datetime_unit: str | None = None
+        self,
+        coord: str,
+        edge_order: Literal[1, 2] = 1,
+        datetime_unit: str | None = None,
+        *,
+        seams: Seams | None = None,
     ) -> Plan:
         """The derivative along a coordinate, by central differences, as `numpy.gradient`.
 
@@ -107,9 +130,10 @@ class Windows(Builder):
             coord: A coordinate with one dimension.
             edge_order: The order of the one-sided differences at the two ends.
             datetime_unit: For times, what the result is per, such as "D" or "s".
+            seams: How the grid's edges meet.
         """
         options = {"edge_order": edge_order, "datetime_unit": datetime_unit}
-        return self._then("differentiate", coord=coord, **options)
+        return self._then("differentiate", coord=coord, **options, **seams_for(self, seams))
 
     def stencil(
         self,
@@ -119,6 +143,7 @@ class Windows(Builder):
         skipna: bool | None = None,
         *,
         missing: MissingTaps | None = None,
+        seams: Seams | None = None,
     ) -> Plan:
         """The weighted sum of the cells around each cell. The weights are not flipped.
 
@@ -134,6 +159,7 @@ class Windows(Builder):
                 to the full sum; they must not have both signs. With "center" it takes the cell's
                 own value, and with "zero" it counts as 0. Under these three, a missing cell stays
                 missing.
+            seams: How the grid's edges meet. `edges` then applies where they are open.
         """
         if skipna is False and missing not in (None, "propagate"):
             raise Invalid(f"skipna=False and missing={missing!r} disagree; give one")
@@ -157,7 +183,7 @@ class Windows(Builder):
             raise Invalid(f"the weights have {kernel.ndim} axes, so dims needs as many names")
         rules = edge_rules(edges, dims)
         cells = {"shape": list(kernel.shape), "weights": kernel.ravel().tolist()}
-        gaps = {"skipna": bool(skipna), "missing": missing}
+        gaps = {"skipna": bool(skipna), "missing": missing, **seams_for(self, seams)}
         return self._then("stencil", dims=dims, **cells, edges=[rules[it] for it in dims], **gaps)
 
     def map_window(
@@ -166,11 +192,15 @@ class Windows(Builder):
         window: Mapping[str, int],
         edges: Edge | Mapping[str, Edge] = "missing",
         kwargs: Mapping[str, Any] | None = None,
+        *,
+        seams: Seams | None = None,
     ) -> Any:
         """A function of the cells around each cell, as in `halocline.map_window`."""
         from ._functions.neighbours import map_window  # noqa: PLC0415 - it imports plans.
 
-        return map_window(func, self._itself, window=window, edges=edges, kwargs=kwargs)
+        return map_window(
+            func, self._itself, window=window, edges=edges, kwargs=kwargs, seams=seams
+        )
 
 
 def edge_rules(edges: Edge | Mapping[str, Edge], dims: Sequence[str]) -> dict[str, Edge]:

@@ -100,7 +100,7 @@ def test_a_grid_with_repeated_columns_is_told_how_to_go_round(client: halocline.
     globe = np.random.default_rng(7).random((6, 10))
     whole = client.put(fresh(), globe, dims=["y", "x"])
     padded = client.put(fresh(), np.pad(globe, [(0, 0), (1, 1)], "wrap"), dims=["y", "x"])
-    with pytest.raises(halocline.Invalid, match="repeated columns, select them by a list"):
+    with pytest.raises(halocline.Invalid, match="repeated columns, give the step `seams`"):
         padded.isel(x=slice(1, -1)).smooth(("y", "x"), passes=3, periodic="x").compute()
     found, due = (
         it.smooth(("y", "x"), passes=3, periodic="x").values

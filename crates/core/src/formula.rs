@@ -210,7 +210,10 @@ impl Operator {
     pub fn run(&self) -> Option<&Run> {
         match &self.action {
             Action::Run(run) | Action::Lines(Lines { kind: LineKind::Run(run), .. }) => Some(run),
-            Action::Stencil(Stencil { kind: StencilKind::Run { run, .. }, .. }) => Some(run),
+            Action::Stencil(stencil) => match &stencil.plain().kind {
+                StencilKind::Run { run, .. } => Some(run),
+                _ => None,
+            },
             Action::Recur(recur) => Some(&recur.run),
             _ => None,
         }

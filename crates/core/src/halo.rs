@@ -5,19 +5,30 @@ use crate::{Reach, Region, Stencil, StencilKind};
 /// A box and its margin, in coordinates where periodic axes are unrolled.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Window {
-    /// The box with its margin, which stops at an edge that does not wrap.
+    /// The box with its margin, which stops at an edge that does not wrap. Across a seam, only its
+    /// size means anything.
     pub outer: Region,
     /// The box itself.
     pub inner: Region,
     /// The copy of the domain that holds the box.
     pub domain: Region,
     /// Together these tile `outer`: cells of the domain, and the offset that puts them in place.
+    /// If the window [crosses a seam](Stencil::crossed_by), they are instead all the boxes that it
+    /// needs, which stay where they are and may overlap.
     pub parts: Vec<(Region, Vec<u64>)>,
 }
 
 impl Stencil {
     /// The window around `cells`, which lie in `domain`.
     pub fn window(&self, domain: &Region, cells: &Region) -> Window {
+        if let Some(joined) = self.crossed_by(cells) {
+            let mut parts = joined.reads_by_pass(domain, cells).pop().expect("there is a pass");
+            joined.faces.inspect(|&(axis, _)| Region::join_along(&mut parts, axis));
+            let parts = parts.into_iter().map(|part| (part, vec![0; cells.rank()])).collect();
+            let mut outer = cells.clone();
+            self.reaches.iter().for_each(|it| outer.0[it.axis].end += it.before + it.after);
+            return Window { outer, inner: cells.clone(), domain: domain.clone(), parts };
+        }
         let (mut outer, mut shift) = (cells.clone(), vec![0; cells.rank()]);
         let mut parts = vec![(cells.clone(), vec![0; cells.rank()])];
         for &Reach { axis, before, after, periodic } in &self.reaches {
@@ -46,7 +57,8 @@ impl Stencil {
     /// Whether any of `cells`, which lie in the window around `inner`, can affect it.
     pub fn touches(&self, cells: &Region, inner: &Region) -> bool {
         let sides = |reach: &Reach| (&cells.0[reach.axis], &inner.0[reach.axis]);
-        match self.kind {
+        match self.plain().kind {
+            _ if self.crossed_by(inner).is_some() => true,
             // A pass spreads a value by one cell along one axis, so the corners cannot.
             StencilKind::Smooth { .. } => {
                 let gaps = self.reaches.iter().map(sides).map(|(cells, inner)| {
@@ -76,6 +88,13 @@ impl Stencil {
             }
             if before > 0 && (wraps || range.end < whole.end) {
                 bands.push(cells.with(axis, range.end - before.min(len)..range.end));
+            }
+        }
+        if let StencilKind::Joined(joined) = &self.kind {
+            for band in joined.bands(cells) {
+                if !bands.iter().any(|other| other.contains(&band)) {
+                    bands.push(band);
+                }
             }
         }
         if bands.contains(cells) { vec![cells.clone()] } else { bands }

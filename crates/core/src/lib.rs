@@ -18,6 +18,7 @@ mod gather;
 mod growth;
 mod halo;
 mod ids;
+mod joined;
 mod key;
 mod labels;
 mod layout;
@@ -58,6 +59,7 @@ pub use formula::{Action, Formula, Operator, Stored};
 pub use gather::{Gather, Index, Table, Taken};
 pub use halo::Window;
 pub use ids::{BrickId, Digest, JobId, NodeId, Peer, ShardId, StageId};
+pub use joined::{Border, Ghost, Joined, Point, Seam};
 pub use key::{Key, Keys};
 pub use labels::{Attrs, Coord, CoordValues, Labels, drop_ranges};
 pub use layout::{Cut, Layout, TILE_CELLS, Tiling};
@@ -86,6 +88,9 @@ pub use step::{
     Binary, Cells, IndexRange, Integral, Label, LabelRange, Literal, Lookup, Method, Missing,
     MissingTaps, Operand, Pick, Rolling, RollingVariance, RollingWindow, Side, Step, Totals,
     Values, Weights, WrittenCoord,
+};
+pub use step::{
+    CellPoint, Direction, FaceLink, FaceLinks, Names, Seams, Stagger, Staggered, Topology, Wrapping,
 };
 pub use stored_json::parse_stored_json;
 pub use stripe::Stripe;

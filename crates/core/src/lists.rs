@@ -173,6 +173,7 @@ fn of_stencil<'a>(stencil: &'a mut Stencil, slots: &mut Vec<Slot<'a>>) {
         StencilKind::Gradient { coordinate, .. } | StencilKind::Interpolate { coordinate, .. } => {
             slots.push(Slot::Floats(coordinate));
         }
+        StencilKind::Joined(joined) => of_stencil(&mut Arc::make_mut(joined).stencil, slots),
         StencilKind::Stack(layers) => {
             for layer in Arc::make_mut(layers) {
                 if let LayerAction::Stencil(stencil) = &mut layer.action {

@@ -3,12 +3,17 @@
 //! The names are those under which the catalog stores a job, so they never change.
 
 use crate::{
-    Action, Digest, Function, LayerAction, Map, Operator, Reduce, Run, Stencil, StencilKind,
+    Action, Digest, Function, Joined, LayerAction, Map, Operator, Reduce, Run, Stencil, StencilKind,
 };
 
 impl Operator {
     /// A hash of what it does, without the tables and groups that grow with an array.
     pub fn outline(&self) -> Digest {
+        if let Action::Stencil(Stencil { kind: StencilKind::Joined(joined), .. }) = &self.action {
+            let Joined { stencil, plane, faces, seams } = &**joined;
+            let plain = Self { action: Action::Stencil(stencil.clone()), ..self.clone() };
+            return Digest::by_names(&("Joined", plain.outline(), plane, faces, seams));
+        }
         if let Some(Run { key, sizes, outputs, .. }) = self.run() {
             let program = Digest::by_names(&("Run", key, sizes, outputs));
             return match &self.action {

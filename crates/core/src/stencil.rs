@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DType, Digest, Fold, Map, Region, Run, Scalar, Window};
+use crate::{DType, Digest, Fold, Joined, Map, Region, Run, Scalar, Window};
 
 /// A stencil. The exchange of halos needs only its `reaches`, and the kernel only its `kind`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -56,6 +56,20 @@ pub enum StencilKind {
     CompensatedWeights { weights: Arc<[f64]>, edges: Vec<Edge>, rule: Compensation },
     /// A user's program, which takes a window of floats in C order of `axes`, and gives a `dtype`.
     Run { run: Box<Run>, edges: Vec<Edge>, axes: Vec<usize>, dtype: DType },
+    /// Any of the above but a stack, on a grid with seams. It has that stencil's reaches.
+    Joined(Arc<Joined>),
+}
+
+impl StencilKind {
+    /// Its rule for each axis that it reaches along, if it has any.
+    pub fn edges_mut(&mut self) -> &mut [Edge] {
+        match self {
+            Self::Weights { edges, .. }
+            | Self::CompensatedWeights { edges, .. }
+            | Self::Run { edges, .. } => edges,
+            _ => &mut [],
+        }
+    }
 }
 
 /// Which variance a window gives.
@@ -127,10 +141,38 @@ pub enum Edge {
     Periodic,
 }
 
+impl Edge {
+    /// The index whose cell stands at one beyond an axis of `len` cells, if any does.
+    pub fn stands_for(self, index: i64, len: i64) -> Option<i64> {
+        let mirror = |period: i64, sum: i64| {
+            let index = index.rem_euclid(period.max(1));
+            Some(if index < len { index } else { sum - index })
+        };
+        match self {
+            Self::Missing | Self::Zero => None,
+            Self::Nearest => Some(index.clamp(0, len - 1)),
+            Self::MirrorAboutCell => mirror(2 * len - 2, 2 * len - 2),
+            Self::MirrorAboutEdge => mirror(2 * len, 2 * len - 1),
+            Self::Periodic => Some(index.rem_euclid(len)),
+        }
+    }
+}
+
 impl Stencil {
+    /// What it computes, apart from any seams.
+    pub fn plain(&self) -> &Self {
+        if let StencilKind::Joined(joined) = &self.kind { &joined.stencil } else { self }
+    }
+
+    /// Its seams, if the window around some cells crosses any.
+    pub fn crossed_by(&self, cells: &Region) -> Option<&Joined> {
+        let StencilKind::Joined(joined) = &self.kind else { return None };
+        joined.is_crossed(cells).then_some(joined)
+    }
+
     /// The type that it gives.
     pub fn output(&self, input: DType) -> DType {
-        match &self.kind {
+        match &self.plain().kind {
             StencilKind::Shift { .. } => input,
             StencilKind::Run { dtype, .. } => *dtype,
             StencilKind::Stack(layers) => layers.last().map_or(input, |layer| layer.dtype),
@@ -161,6 +203,11 @@ impl Stencil {
             } else {
                 wanted.start - room.0.min(before)..wanted.end + room.1.min(after)
             };
+        }
+        if let Some(Joined { plane, faces, .. }) = self.crossed_by(wanted) {
+            for axis in plane.iter().map(|it| it.0).chain(faces.map(|it| it.0)) {
+                region.0[axis] = domain.0[axis].clone();
+            }
         }
         region
     }

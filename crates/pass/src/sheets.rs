@@ -21,7 +21,8 @@ pub fn sheets(
     tiles: &Tiling,
     time: usize,
 ) -> Option<Tiling> {
-    matches!(stencil.kind, StencilKind::Smooth { .. } | StencilKind::Stack(_)).then_some(())?;
+    matches!(stencil.plain().kind, StencilKind::Smooth { .. } | StencilKind::Stack(_))
+        .then_some(())?;
     let (mut grid, cells) = (tiles.grid().to_vec(), &tiles.region);
     for (side, span) in grid.iter_mut().zip(&cells.0) {
         side.0 += (span.start - side.0) / side.1 * side.1;

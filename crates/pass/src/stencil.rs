@@ -162,12 +162,12 @@ impl Windows {
             let within = all.filter(|(region, _)| region.meets(part));
             boxes.extend(within.map(|(region, cells)| (region.plus(offset), &cells[..])));
         }
-        if let (Some(runner), StencilKind::Run { edges, axes, .. }) = (runner, &stencil.kind) {
-            runner.windows.fill((&stencil.reaches, edges, axes), *input, &window, &boxes);
+        if let Some(runner) = runner {
+            runner.windows.fill(stencil, *input, &window, &boxes);
             return runner.make_from_windows(operator, output);
         }
         halocline_kernels::stencil(stencil, *input, &window, &boxes, &mut output.cells, scratch);
-        output.packings = match (&stencil.kind, inputs.first()) {
+        output.packings = match (&stencil.plain().kind, inputs.first()) {
             (StencilKind::Shift { .. } | StencilKind::Fill, Some(tile)) => tile.packings.clone(),
             _ => stencil.packings(*input),
         };

@@ -84,7 +84,7 @@ impl Value {
             Invalid,
             "{dim:?} cannot be periodic after a selection has cut it. If the uncut {dim:?} goes round \
              exactly once, take this step before the selection. If only the selected cells go round, \
-             as on a grid with repeated columns, select them by a list of indices"
+             as on a grid with repeated columns, give the step `seams` with their `sizes`"
         );
         Ok(())
     }

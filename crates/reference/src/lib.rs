@@ -35,6 +35,7 @@ pub mod program;
 mod reduce;
 mod running;
 mod scan;
+mod seams;
 mod select;
 mod smooth;
 mod statistics;

@@ -148,6 +148,9 @@ impl<'a> Plan<'a> {
         if step["op"] == "dot" {
             return self.dot(&Dot::deserialize(step).map_err(|it| Error::Invalid(it.to_string()))?);
         }
+        if !step["seams"].is_null() {
+            return self.across(step);
+        }
         if let Ok(analysis) = Analysis::deserialize(step) {
             return self.analyse(&analysis, step["op"].as_str().unwrap_or_default());
         }

@@ -105,11 +105,7 @@ impl Array {
         } else {
             require(unit.is_none(), "only dates have a unit")?;
         }
-        let steps: Vec<f64> = x.windows(2).map(|pair| pair[1] - pair[0]).collect();
-        let is_even = steps.iter().all(|step| *step == steps[0]);
-        let cells = self.remake_lines(axis, |f: Vec<f64>, _| {
-            (0..f.len()).map(|i| derivative(&f, &steps, is_even, order, i)).collect()
-        });
+        let cells = self.remake_lines(axis, |f: Vec<f64>, _| derivatives(&f, &x, order));
         Ok(self.with_cells(self.dtype.or_float64(), &cells))
     }
 
@@ -181,6 +177,13 @@ impl Array {
         };
         Ok(self.with_cells(self.dtype.or_float64(), &Vec::from_iter((0..cells.len()).map(sum))))
     }
+}
+
+/// Of a line whose cells lie at `x`.
+pub(crate) fn derivatives(f: &[f64], x: &[f64], order: u64) -> Vec<f64> {
+    let steps: Vec<f64> = x.windows(2).map(|pair| pair[1] - pair[0]).collect();
+    let is_even = steps.iter().all(|step| *step == steps[0]);
+    (0..f.len()).map(|i| derivative(f, &steps, is_even, order, i)).collect()
 }
 
 fn derivative(f: &[f64], steps: &[f64], is_even: bool, order: u64, i: usize) -> f64 {

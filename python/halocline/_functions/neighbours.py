@@ -9,6 +9,7 @@ import numpy as np
 
 from .._builder import in_cells
 from .._moving import concat
+from .._seams import Seams, seams_for
 from .._windows import Edge, edge_rules
 from ..errors import Invalid
 from ..plan import Plan
@@ -27,6 +28,7 @@ def map_window(
     window: Mapping[str, int],
     edges: Edge | Mapping[str, Edge] = "missing",
     kwargs: Mapping[str, Any] | None = None,
+    seams: Seams | None = None,
 ) -> Any:
     """Runs a Python function on the cells around each cell, on the cluster.
 
@@ -38,6 +40,7 @@ def map_window(
             is at index `width // 2`.
         edges: What lies beyond the array, for all dimensions or by name, as in `Plan.stencil`.
         kwargs: For `func`.
+        seams: How the grid's edges meet, for all the arrays alike.
     """
     if not arrays or not all(isinstance(it, Plan) for it in arrays):
         raise Invalid("map_window takes a function, and then plans or stored arrays")
@@ -56,7 +59,9 @@ def map_window(
         sizes, rules = {ARRAYS: len(floats), **sizes}, {ARRAYS: "missing", **rules}
     given = [Input("the window", np.result_type(*types), tuple(sizes))]
     call = Call(function, given, kwargs or {}, [()], sizes=sizes, is_open=True, name=name_of(func))
-    results = outputs_of(translation(call, {}), [whole], sizes=sizes, edges=rules)
+    results = outputs_of(
+        translation(call, {}), [whole], sizes=sizes, edges=rules, **seams_for(whole, seams)
+    )
     results = [it.isel({ARRAYS: len(floats) // 2}) if len(floats) > 1 else it for it in results]
     return tuple(results) if len(results) > 1 else results[0]
 

@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 
+from .._seams import Seams, seams_for
 from ..plan import Plan
 from .apply import apply_ufunc, outputs_of, translation
 from .library.order import line_ranks
@@ -23,7 +24,7 @@ def rank(line: Any, pct: bool) -> Any:
     return ranks / (len(line) - is_missing.sum()) if pct else ranks
 
 
-def median(window: Any, least: int) -> Any:
+def median(window: Any, least: int, seams: Seams | None) -> Any:
     cells = window[~np.isnan(window)]
     return np.median(cells) if len(cells) >= least else np.nan
 
@@ -46,4 +47,6 @@ def rolling_median(plan: Plan, axes: Mapping[str, Mapping[str, int]], least: int
     edges = {dim: "periodic" if it["periodic"] else "missing" for dim, it in axes.items()}
     trailing = [dim for dim, it in axes.items() if not it["center"]]
     made = translation(call, {})
-    return outputs_of(made, [floats], sizes=sizes, edges=edges, trailing=trailing)[0]
+    return outputs_of(
+        made, [floats], sizes=sizes, edges=edges, trailing=trailing, **seams_for(floats, seams)
+    )[0]

@@ -34,6 +34,9 @@ pub struct RunProgram {
     /// With these, the core dimensions are those of a window around each cell.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub edges: BTreeMap<String, Edge>,
+    /// How the grid's edges meet.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seams: Option<Box<super::Seams>>,
     /// The dimensions along which a window ends at its own cell.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub trailing: Vec<String>,

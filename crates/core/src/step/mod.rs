@@ -2,6 +2,7 @@
 
 mod analysis;
 mod operand;
+mod seams;
 mod select;
 mod windows;
 
@@ -15,6 +16,10 @@ pub use self::{
         Quantile, Recurrence, Regrid, RollingExp, RunProgram, Take, Transform, Weighted,
     },
     operand::{Cells, Literal, Operand, Values, WrittenCoord},
+    seams::{
+        CellPoint, Direction, FaceLink, FaceLinks, Names, Seams, Stagger, Staggered, Topology,
+        Wrapping,
+    },
     select::{IndexRange, Label, LabelRange, Lookup, Method, Pick},
     windows::{MissingTaps, Rolling, RollingVariance, RollingWindow, Weights},
 };
@@ -82,6 +87,8 @@ pub enum Step {
         periodic: Vec<String>,
         #[serde(default = "one")]
         center_weight: f64,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        seams: Option<Box<Seams>>,
     },
     InterpolateNa {
         dim: String,
@@ -97,6 +104,8 @@ pub enum Step {
         dim: String,
         by: i64,
         fill_value: Option<Operand>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        seams: Option<Box<Seams>>,
     },
     Diff {
         dim: String,
@@ -104,12 +113,16 @@ pub enum Step {
         n: u32,
         #[serde(default)]
         label: Side,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        seams: Option<Box<Seams>>,
     },
     Differentiate {
         coord: String,
         #[serde(default = "one")]
         edge_order: u8,
         datetime_unit: Option<String>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        seams: Option<Box<Seams>>,
     },
     Integrate(Integral),
     CumulativeIntegrate(Integral),
@@ -260,6 +273,24 @@ pub enum Step {
     Regrid(Regrid),
     Run(RunProgram),
     Dot(Dot),
+}
+
+impl Step {
+    /// Its description of the grid's edges, if it has one.
+    pub fn seams(&self) -> Option<&Seams> {
+        match self {
+            Self::Smooth { seams, .. }
+            | Self::Shift { seams, .. }
+            | Self::Diff { seams, .. }
+            | Self::Differentiate { seams, .. }
+            | Self::Rolling(Rolling { seams, .. })
+            | Self::RollingVar(RollingVariance { seams, .. })
+            | Self::RollingStd(RollingVariance { seams, .. })
+            | Self::Stencil(Weights { seams, .. })
+            | Self::Run(RunProgram { seams, .. }) => seams.as_deref(),
+            _ => None,
+        }
+    }
 }
 
 /// The trapezoidal rule along a coordinate.

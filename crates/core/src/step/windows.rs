@@ -2,10 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Edge, Fold};
+use crate::{Edge, Fold, Seams};
 
 /// The arguments of a rolling window.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Rolling {
     /// The dimension that it moves along.
@@ -22,6 +22,9 @@ pub struct Rolling {
     /// Whether the dimension wraps round.
     #[serde(default)]
     pub periodic: bool,
+    /// How the grid's edges meet.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seams: Option<Box<Seams>>,
 }
 
 /// The arguments of a rolling variance or standard deviation.
@@ -35,6 +38,9 @@ pub struct RollingVariance {
     /// What is taken from the number of values before it divides.
     #[serde(default)]
     pub ddof: f64,
+    /// How the grid's edges meet.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seams: Option<Box<Seams>>,
 }
 
 /// A window along one dimension, with the same fields as in [`Rolling`].
@@ -68,6 +74,9 @@ pub struct Weights {
     /// What missing neighbours do.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub missing: Option<MissingTaps>,
+    /// How the grid's edges meet.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seams: Option<Box<Seams>>,
 }
 
 /// What a weighted sum of neighbours does with those that are missing.

@@ -36,6 +36,7 @@ impl Operation {
                 let [.., a, b] = &dims[..] else { bail!("smooth needs two dimensions or more") };
                 let periodic = wrap.then(|| b.clone()).into_iter().collect();
                 Step::Smooth {
+                    seams: None,
                     dims: vec![a.clone(), b.clone()],
                     passes: 1,
                     periodic,

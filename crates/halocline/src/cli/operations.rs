@@ -79,6 +79,8 @@ pub enum Command {
         #[arg(long, default_value_t = 1.0, value_name = "WEIGHT", allow_negative_numbers = true)]
         center_weight: f64,
         #[command(flatten)]
+        grid: totals::Grid,
+        #[command(flatten)]
         derive: Derive,
     },
     #[command(flatten)]
@@ -158,8 +160,8 @@ impl Command {
             Self::Bfill(Fill { along, limit }) => {
                 (along.derive, Step::Bfill { dim: along.dim, limit })
             }
-            Self::Smooth { dims, passes, periodic, center_weight, derive } => {
-                (derive, Step::Smooth { dims, passes, periodic, center_weight })
+            Self::Smooth { dims, passes, periodic, center_weight, grid, derive } => {
+                (derive, Step::Smooth { dims, passes, periodic, center_weight, seams: grid.seams })
             }
         };
         derive.run(step, client, out).await

@@ -1,7 +1,9 @@
 //! The commands for reductions, windows and differences.
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use halocline_core::{Fold, Literal, Operand, Rolling, RollingExp, Side, Step, Totals, Weighted};
+use halocline_core::{
+    Fold, Literal, Operand, Rolling, RollingExp, Seams, Side, Step, Totals, Weighted,
+};
 use serde::de::DeserializeOwned;
 
 use super::{operations::Along, run::Derive};
@@ -61,6 +63,8 @@ pub enum Command {
         /// Wrap round the dimension
         #[arg(long)]
         periodic: bool,
+        #[command(flatten)]
+        grid: Grid,
     },
     /// Move the cells along a dimension. Coordinates stay where they are
     Shift {
@@ -72,6 +76,8 @@ pub enum Command {
         /// The number for cells that get no value [default: missing]
         #[arg(long, value_name = "NUMBER", allow_hyphen_values = true, value_parser = number)]
         fill_value: Option<Literal>,
+        #[command(flatten)]
+        grid: Grid,
     },
     /// Each cell minus the one before
     Diff {
@@ -83,6 +89,8 @@ pub enum Command {
         /// Which of the two cells gives the result its coordinate
         #[arg(long, default_value = "upper", value_parser = one_of::<Side>(&["upper", "lower"]))]
         label: Side,
+        #[command(flatten)]
+        grid: Grid,
     },
     /// The derivative with respect to a coordinate, by central differences
     Differentiate {
@@ -96,8 +104,17 @@ pub enum Command {
         #[arg(long, value_name = "UNIT")]
         datetime_unit: Option<String>,
         #[command(flatten)]
+        grid: Grid,
+        #[command(flatten)]
         derive: Derive,
     },
+}
+
+#[derive(clap::Args)]
+pub struct Grid {
+    /// How the grid's edges meet: a fold, joined faces, or periodic dimensions
+    #[arg(long, value_name = "JSON", value_parser = |text: &str| serde_json::from_str::<Box<Seams>>(text))]
+    pub seams: Option<Box<Seams>>,
 }
 
 #[derive(clap::Args)]
@@ -147,20 +164,33 @@ impl Command {
             Self::RollingExp { along: Along { dim, derive }, alpha, fold, min_weight } => {
                 (derive, Step::RollingExp(RollingExp { dim, alpha, fold, min_weight }))
             }
-            Self::Rolling { along, window, fold, center, min_periods, periodic } => {
+            Self::Rolling {
+                along,
+                window,
+                fold,
+                center,
+                min_periods,
+                periodic,
+                grid: Grid { seams },
+            } => {
                 let rolling =
-                    Rolling { dim: along.dim, window, fold, center, min_periods, periodic };
+                    Rolling { dim: along.dim, window, fold, center, min_periods, periodic, seams };
                 (along.derive, Step::Rolling(rolling))
             }
-            Self::Shift { along: Along { dim, derive }, by, fill_value } => {
-                (derive, Step::Shift { dim, by, fill_value: fill_value.map(Operand::Literal) })
+            Self::Shift { along: Along { dim, derive }, by, fill_value, grid: Grid { seams } } => (
+                derive,
+                Step::Shift { dim, by, fill_value: fill_value.map(Operand::Literal), seams },
+            ),
+            Self::Diff { along: Along { dim, derive }, n, label, grid: Grid { seams } } => {
+                (derive, Step::Diff { dim, n, label, seams })
             }
-            Self::Diff { along: Along { dim, derive }, n, label } => {
-                (derive, Step::Diff { dim, n, label })
-            }
-            Self::Differentiate { coord, edge_order, datetime_unit, derive } => {
-                (derive, Step::Differentiate { coord, edge_order, datetime_unit })
-            }
+            Self::Differentiate {
+                coord,
+                edge_order,
+                datetime_unit,
+                grid: Grid { seams },
+                derive,
+            } => (derive, Step::Differentiate { coord, edge_order, datetime_unit, seams }),
         }
     }
 }

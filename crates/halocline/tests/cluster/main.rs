@@ -30,6 +30,7 @@ mod racks;
 mod recovery;
 mod reuse;
 mod scale;
+mod seams;
 mod takeover;
 mod upgrades;
 mod uploads;

@@ -171,19 +171,10 @@ fn ghosts(
         ((domain.0[axis].start + before) as i64 - all.start as i64, domain.len(axis) as i64);
     (all.start..real.start).chain(real.end..all.end).map(move |place| {
         let layer = (place - all.start) as usize;
-        let index = layer as i64 - first;
-        let copy = |index: i64| Content::Layer((first + index) as usize);
-        let mirror = |period: i64, sum: i64| {
-            let index = index.rem_euclid(period.max(1));
-            copy(if index < len { index } else { sum - index })
-        };
-        let content = match edge {
-            Edge::Missing => Content::Constant(f64::MISSING),
-            Edge::Zero => Content::Constant(0.0),
-            Edge::Nearest => copy(index.clamp(0, len - 1)),
-            Edge::MirrorAboutCell => mirror(2 * len - 2, 2 * len - 2),
-            Edge::MirrorAboutEdge => mirror(2 * len, 2 * len - 1),
-            Edge::Periodic => unreachable!("a periodic axis has no edge"),
+        let content = match edge.stands_for(layer as i64 - first, len) {
+            Some(index) => Content::Layer((first + index) as usize),
+            None if edge == Edge::Zero => Content::Constant(0.0),
+            None => Content::Constant(f64::MISSING),
         };
         Ghost { axis, layer, content }
     })

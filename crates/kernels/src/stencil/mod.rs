@@ -3,6 +3,7 @@
 mod convert;
 mod frame;
 mod gradient;
+mod joined;
 mod neighbourhoods;
 mod rolling;
 mod shift;
@@ -33,6 +34,7 @@ pub struct Scratch {
     rolling: rolling::Room,
     gradient: gradient::Room,
     stack: stack::Room,
+    joined: joined::Room,
     variance: variance::Room,
     frame: Buffer,
 }
@@ -58,6 +60,7 @@ pub fn stencil(
         }
         (StencilKind::Shift { fill }, [reach]) => shift::shift(reach, fill, source, output),
         (StencilKind::Stack(layers), _) => stack::stack(layers, source, output, &mut scratch.stack),
+        (StencilKind::Joined(op), _) => joined::joined(op, source, output, &mut scratch.joined),
         _ if input == DType::Float32 => {
             floats::<f32>(stencil, source, cast_slice_mut(output), scratch)
         }

@@ -73,7 +73,9 @@ fn pass(Stencil { kind, reaches }: &Stencil, input: &Cells) -> Cells {
                 let mut cells = back.map(|by| cell.near(&reaches[0], by));
                 cells.find(|value| !value.is_nan()).unwrap_or(f64::NAN)
             }
-            StencilKind::Stack(_) | StencilKind::Run { .. } => unreachable!("it has no passes"),
+            StencilKind::Stack(_) | StencilKind::Run { .. } | StencilKind::Joined(_) => {
+                unreachable!("it has no passes")
+            }
             StencilKind::Interpolate { coordinate, widest } => {
                 interpolated(cell, &reaches[0], coordinate, *widest)
             }

@@ -35,7 +35,7 @@ impl Lowering<'_> {
         let (dim, steps) = steps(&input, integral)?;
         self.composed(|plan| {
             let wide = plan.step(input, &Step::Astype { dtype: DType::Float64 })?;
-            let shift = Step::Shift { dim: dim.clone(), by: 1, fill_value: None };
+            let shift = Step::Shift { dim: dim.clone(), by: 1, fill_value: None, seams: None };
             let before = plan.step(wide.clone(), &shift)?;
             let before = plan.operand(before);
             let sums = plan.step(wide, &Step::Add(with(before)))?;

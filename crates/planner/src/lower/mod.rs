@@ -21,6 +21,7 @@ mod run;
 mod running;
 mod runs;
 mod scans;
+mod seams;
 mod select;
 mod senses;
 mod statistics;
@@ -152,7 +153,8 @@ pub fn used_by(step: &Step) -> Vec<usize> {
         Operand::Step { step } => Some(*step),
         Operand::Literal(_) => None,
     };
-    operands.into_iter().flatten().chain(listed).filter_map(place).collect()
+    let component = step.seams().and_then(|seams| seams.other.as_ref());
+    operands.into_iter().flatten().chain(listed).chain(component).filter_map(place).collect()
 }
 
 struct Lowering<'a> {
@@ -189,17 +191,25 @@ impl Lowering<'_> {
             Step::InterpolateNa { dim, max_gap, limit, use_coordinate } => {
                 self.interpolate(input, dim, max_gap.as_ref(), *limit, *use_coordinate)
             }
-            Step::Smooth { dims, passes, periodic, center_weight } => {
-                self.smooth(input, dims, *passes, periodic, *center_weight)
+            Step::Smooth { dims, passes, periodic, center_weight, seams } => {
+                self.smooth(input, dims, *passes, (periodic, seams.as_deref()), *center_weight)
             }
             Step::Rolling(rolling) => self.rolling(input, rolling),
             Step::RollingVar(given) => self.rolling_variance(input, given, false),
             Step::RollingStd(given) => self.rolling_variance(input, given, true),
-            Step::Shift { dim, by, fill_value } => self.shift(input, dim, *by, fill_value.as_ref()),
-            Step::Diff { dim, n, label } => self.diff(input, dim, *n, *label),
-            Step::Differentiate { coord, edge_order, datetime_unit } => {
-                self.differentiate(input, coord, *edge_order, datetime_unit.as_deref())
+            Step::Shift { dim, by, fill_value, seams } => {
+                self.shift(input, dim, *by, fill_value.as_ref(), seams.as_deref())
             }
+            Step::Diff { dim, n, label, seams } => {
+                self.diff(input, dim, *n, *label, seams.as_deref())
+            }
+            Step::Differentiate { coord, edge_order, datetime_unit, seams } => self.differentiate(
+                input,
+                coord,
+                *edge_order,
+                datetime_unit.as_deref(),
+                seams.as_deref(),
+            ),
             Step::Integrate(integral) => self.integrate(input, integral),
             Step::CumulativeIntegrate(integral) => self.cumulative_integrate(input, integral),
             Step::Expect { dtype, dims, sizes, coords, hashes, attrs, last } => {

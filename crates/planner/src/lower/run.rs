@@ -60,6 +60,11 @@ impl Lowering<'_> {
         if let Some(dim) = step.trailing.iter().find(|dim| !step.edges.contains_key(*dim)) {
             return Err(error!(Invalid, "{dim:?} is trailing, but has no window"));
         }
+        ensure!(
+            step.seams.is_none() || !step.edges.is_empty(),
+            Invalid,
+            "only a function of windows takes seams"
+        );
         let call = Call { step, program, arguments };
         let mut result = match &step.recur {
             Some(recurrence) => self.run_along(&call, recurrence)?,
@@ -118,6 +123,17 @@ impl Lowering<'_> {
             let is_trailing = call.step.trailing.iter().any(|it| it == dim);
             let before = if is_trailing { sizes[dim] - 1 } else { sizes[dim] / 2 };
             let periodic = edges[dim] == Edge::Periodic;
+            // A mirror shows the first cell's window some cells after it, which it must reach.
+            let mirrored = match edges[dim] {
+                Edge::MirrorAboutCell => before,
+                Edge::MirrorAboutEdge => before.saturating_sub(1),
+                _ => 0,
+            };
+            ensure!(
+                before + mirrored < sizes[dim],
+                Invalid,
+                "a mirrored window must be centred on {dim:?}, and for mirror_about_cell have an odd width"
+            );
             Ok((
                 Reach { axis: value.along(dim)?, before, after: sizes[dim] - 1 - before, periodic },
                 edges[dim],
@@ -131,7 +147,12 @@ impl Lowering<'_> {
             .run(dims.iter().map(|dim| sizes[dim]).collect(), LANES, self.rulers_of(&value))?
             .into();
         let floats = self.unary(value, Function::Cast(input.kind.dtype()))?;
-        self.stencil(floats, StencilKind::Run { run, edges, axes, dtype }, &reaches)
+        self.across(
+            floats,
+            StencilKind::Run { run, edges, axes, dtype },
+            &reaches,
+            call.step.seams.as_deref(),
+        )
     }
 
     /// The lines get a grid of their own. Its first axes run across them. Each input's core dimensions,

@@ -75,7 +75,7 @@ impl Lowering<'_> {
         ensure!(is_sound, Invalid, "some labels of {dim:?} are missing; drop that coordinate");
         let mut best = self.scan(value, dim, kind, false)?;
         let any = Operand::Literal(Literal::Bool(false));
-        let before = self.shift(best.clone(), dim, 1, Some(&any))?.operator;
+        let before = self.shift(best.clone(), dim, 1, Some(&any), None)?.operator;
 
         let (mut frame, now) = (best.frame(&mut self.graph), best.operator);
         let is_first = (0..labels.len()).map(|x| u8::from(x == 0)).collect();

@@ -22,7 +22,7 @@ impl Lowering<'_> {
         if root {
             value.labels.mark_spread();
         }
-        let RollingVariance { ref windows, min_periods, ddof } = *given;
+        let RollingVariance { ref windows, min_periods, ddof, .. } = *given;
         ensure!(!windows.is_empty(), Invalid, "windows needs a dimension and a width");
         ensure!(ddof.is_finite(), Invalid, "ddof must be finite");
         let (mut reaches, mut cells) = (Vec::<Reach>::new(), 1);
@@ -40,6 +40,11 @@ impl Lowering<'_> {
         }
         reaches.sort_by_key(|reach| reach.axis);
         let min_periods = least_values(min_periods, cells)?;
-        self.stencil(value, StencilKind::Variance(Variance { min_periods, ddof, root }), &reaches)
+        self.across(
+            value,
+            StencilKind::Variance(Variance { min_periods, ddof, root }),
+            &reaches,
+            given.seams.as_deref(),
+        )
     }
 }

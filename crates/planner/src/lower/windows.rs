@@ -4,12 +4,17 @@ use std::sync::Arc;
 
 use halocline_core::{
     Action, Compensation, DType, Edge, Fold, Function, MissingTaps, Operand, Pick, Reach, Region,
-    Result, Rolling, RollingWindow, Scalar, Side, Stencil, StencilKind, Weights, ensure, error,
-    limits,
+    Result, Rolling, RollingWindow, Scalar, Seams, Side, Stencil, StencilKind, Weights, ensure,
+    error, limits,
 };
 use halocline_formats::{Sense, duration, time_step};
 
-use super::{Lowering, broadcast::Argument, interpolate::positions};
+use super::{
+    Lowering,
+    broadcast::Argument,
+    interpolate::positions,
+    seams::{SeamKind, seam_kind},
+};
 use crate::{
     stages::has_thin_halo,
     types::{self, Weak},
@@ -32,7 +37,10 @@ impl Lowering<'_> {
         for reach in reaches.iter().filter(|reach| reach.periodic) {
             value.check_whole(reach.axis)?;
         }
-        let stencil = Stencil { kind, reaches: reaches.to_vec() };
+        self.add_stencil(value, Stencil { kind, reaches: reaches.to_vec() })
+    }
+
+    pub(super) fn add_stencil(&mut self, value: Value, stencil: Stencil) -> Result<Value> {
         let dtype = stencil.output(value.schema.dtype);
         let operator =
             value.frame(&mut self.graph).add(Action::Stencil(stencil), &[value.operator], dtype)?;
@@ -54,7 +62,7 @@ impl Lowering<'_> {
         mut value: Value,
         dims: &[String],
         passes: u32,
-        wrapped: &[String],
+        (wrapped, seams): (&[String], Option<&Seams>),
         center_weight: f64,
     ) -> Result<Value> {
         ensure!(
@@ -85,20 +93,20 @@ impl Lowering<'_> {
         for width in (0..count).map(|nth| (passes + nth) / count) {
             let reaches =
                 axes.map(|axis| around(axis, width, wrapped.contains(&value.schema.dims[axis])));
-            value = self.stencil(value, StencilKind::Smooth { center_weight }, &reaches)?;
+            value = self.across(value, StencilKind::Smooth { center_weight }, &reaches, seams)?;
         }
         Ok(value)
     }
 
     pub(super) fn rolling(&mut self, mut value: Value, rolling: &Rolling) -> Result<Value> {
-        let Rolling { ref dim, window, fold, center, min_periods, periodic } = *rolling;
+        let Rolling { ref dim, window, fold, center, min_periods, periodic, ref seams } = *rolling;
         let along = RollingWindow { dim: dim.clone(), window, center, periodic };
         let reach = window_reach(&value, &along)?;
         let min_periods = least_values(min_periods, window)?;
         if fold == Fold::Count {
             value.labels.drop_units();
         }
-        self.stencil(value, StencilKind::Rolling { fold, min_periods }, &[reach])
+        self.across(value, StencilKind::Rolling { fold, min_periods }, &[reach], seams.as_deref())
     }
 
     pub(super) fn shift(
@@ -107,6 +115,7 @@ impl Lowering<'_> {
         dim: &str,
         by: i64,
         fill: Option<&Operand>,
+        seams: Option<&Seams>,
     ) -> Result<Value> {
         let axis = value.along(dim)?;
         let (fill, own) = (fill.map(|fill| self.argument(fill)).transpose()?, value.schema.dtype);
@@ -123,17 +132,29 @@ impl Lowering<'_> {
         let fill = if fill.float().is_nan() { Weak::MISSING } else { fill };
         let (operator, fill) = (frame.cast(value.operator, dtype)?, frame.number(fill, dtype)?);
         let fill = frame.scalar(fill).expect("a number is a scalar");
-        self.moved(value.with(&self.graph, operator), axis, by, fill)
+        self.moved(value.with(&self.graph, operator), axis, by, fill, seams)
     }
 
-    fn moved(&mut self, value: Value, axis: usize, by: i64, fill: Scalar) -> Result<Value> {
-        if by == 0 {
+    fn moved(
+        &mut self,
+        value: Value,
+        axis: usize,
+        by: i64,
+        fill: Scalar,
+        seams: Option<&Seams>,
+    ) -> Result<Value> {
+        let len = value.schema.region.len(axis);
+        let width = match seams.map(|it| seam_kind(&value, it, axis)).transpose()?.flatten() {
+            Some(SeamKind::Round) => by.unsigned_abs() % len,
+            Some(SeamKind::Turned) => by.unsigned_abs(),
+            None => by.unsigned_abs().min(len),
+        };
+        if width == 0 {
             return Ok(value);
         }
-        let width = by.unsigned_abs().min(value.schema.region.len(axis));
         let (before, after) = if by > 0 { (width, 0) } else { (0, width) };
         let reach = Reach { axis, before, after, periodic: false };
-        self.stencil(value, StencilKind::Shift { fill }, &[reach])
+        self.across(value, StencilKind::Shift { fill }, &[reach], seams)
     }
 
     pub(super) fn diff(
@@ -142,9 +163,17 @@ impl Lowering<'_> {
         dim: &str,
         n: u32,
         label: Side,
+        seams: Option<&Seams>,
     ) -> Result<Value> {
         let axis = value.along(dim)?;
         let len = value.schema.region.len(axis);
+        let kind = seams.map(|it| seam_kind(&value, it, axis)).transpose()?.flatten();
+        ensure!(
+            n <= 1 || kind != Some(SeamKind::Turned),
+            Invalid,
+            "a difference lies elsewhere on its cells than the array does, so take one at a time \
+             across these seams"
+        );
         ensure!(
             u64::from(n) < len,
             Invalid,
@@ -154,19 +183,31 @@ impl Lowering<'_> {
         if n > 0 && scale.sense() == Sense::Date {
             scale.mark_spans(Arc::make_mut(&mut value.labels.attrs));
         }
+        if n > 0 && kind == Some(SeamKind::Turned) {
+            let dtype = types::with_missing(value.schema.dtype);
+            let floats = value.frame(&mut self.graph).cast(value.operator, dtype)?;
+            value = value.with(&self.graph, floats);
+        }
+        let fill = match (kind, value.schema.dtype) {
+            (Some(SeamKind::Turned), dtype) => Weak::MISSING.cell(dtype).expect("it is a float"),
+            _ => [0; 8],
+        };
+        let seams = seams.filter(|_| kind.is_some());
         let is_bool = value.schema.dtype == DType::Bool;
         let function = if is_bool { Function::NotEqual } else { Function::Subtract };
         for done in 0..u64::from(n) {
             let is_lower = label == Side::Lower;
             let by = if is_lower { -1 } else { 1 };
             let (own, next) =
-                (value.operator, self.moved(value.clone(), axis, by, [0; 8])?.operator);
+                (value.operator, self.moved(value.clone(), axis, by, fill, seams)?.operator);
             let (arguments, kept) = if is_lower {
                 ([next, own], 0..len - 1 - done)
             } else {
                 ([own, next], 1..len - done)
             };
-            value.select(dim, Pick::Range(kept))?;
+            if kind.is_none() {
+                value.select(dim, Pick::Range(kept))?;
+            }
             value.operator = value.frame(&mut self.graph).map(function, &arguments)?;
             self.graph.endings.insert(value.operator);
         }
@@ -179,6 +220,7 @@ impl Lowering<'_> {
         name: &str,
         edge_order: u8,
         unit: Option<&str>,
+        seams: Option<&Seams>,
     ) -> Result<Value> {
         ensure!(matches!(edge_order, 1 | 2), Invalid, "edge_order is 1 or 2, not {edge_order}");
         let per = nanoseconds(unit.unwrap_or("s"))?;
@@ -207,7 +249,7 @@ impl Lowering<'_> {
         }
         value.labels.attrs = Default::default();
         let kind = StencilKind::Gradient { coordinate: places.into(), edge_order };
-        self.stencil(value, kind, &[around(axis, edge_order.into(), false)])
+        self.across(value, kind, &[around(axis, edge_order.into(), false)], seams)
     }
 
     pub(super) fn weights(&mut self, value: Value, step: &Weights) -> Result<Value> {
@@ -247,7 +289,7 @@ impl Lowering<'_> {
                 StencilKind::CompensatedWeights { weights, edges, rule: Compensation::Center }
             }
         };
-        self.stencil(value, kind, &reaches)
+        self.across(value, kind, &reaches, step.seams.as_deref())
     }
 }
 

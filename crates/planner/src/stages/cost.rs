@@ -105,7 +105,7 @@ fn each_cell(operator: &Operator) -> f64 {
         Action::Product(_) => TERM,
         Action::Run(run) | Action::Recur(Recur { run, .. }) => run.cost as f64,
         Action::Scan(_) | Action::Reduce(_) | Action::Lines(_) | Action::Blocks(_) => SCAN,
-        Action::Stencil(stencil) => match &stencil.kind {
+        Action::Stencil(stencil) => match &stencil.plain().kind {
             StencilKind::Smooth { .. } => {
                 // Each sheet of tiles computes its own margin.
                 let passes = stencil.reaches[0].before as f64;
@@ -114,6 +114,7 @@ fn each_cell(operator: &Operator) -> f64 {
             StencilKind::Rolling { .. } | StencilKind::Gradient { .. } | StencilKind::Fill => PASS,
             StencilKind::Interpolate { .. } => 2.0 * PASS,
             StencilKind::Stack(_) => unreachable!("stacks are made once stages are cut"),
+            StencilKind::Joined(_) => unreachable!("a joined stencil is plain inside"),
             StencilKind::Run { run, .. } => PASS + run.cost as f64,
             StencilKind::Shift { .. } => MAP,
             StencilKind::Variance(_) => match stencil.reaches.split_last() {

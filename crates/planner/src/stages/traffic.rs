@@ -57,7 +57,7 @@ fn unrolled_bytes(stencil: &Stencil, reads: &Region, layout: &Layout) -> u64 {
     let laps = periodic && before + after > reads.len(axis);
     let across = (0..reads.rank()).filter(|&other| other != axis);
     let face: u64 = across.map(|other| layout.cuts[other].tile.min(reads.len(other))).product();
-    match stencil.kind {
+    match stencil.plain().kind {
         StencilKind::Variance(_) | StencilKind::Run { .. } if stencil.reaches.len() > 1 => {
             let side = |axis: usize| {
                 let reach = stencil.reaches.iter().find(|reach| reach.axis == axis);

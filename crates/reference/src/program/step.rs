@@ -13,6 +13,7 @@ use crate::{
     number::Number,
     operands::Operand,
     plan::{Branch, Plan},
+    seams::Seams,
     step::written,
     windows::Rule,
 };
@@ -28,6 +29,7 @@ pub(crate) struct Run {
     sizes: BTreeMap<String, usize>,
     #[serde(default)]
     edges: BTreeMap<String, Rule>,
+    seams: Option<Seams>,
     #[serde(default)]
     trailing: Vec<String>,
     recur: Option<Recur>,
@@ -136,7 +138,7 @@ impl Plan<'_> {
 
     fn run_on_windows(
         &self,
-        Run { program, output, sizes, edges, trailing, .. }: &Run,
+        Run { program, output, sizes, edges, trailing, seams, .. }: &Run,
     ) -> Result<Branch> {
         let (branch @ Branch { array, .. }, input) = (self.last()?, &program["inputs"][0]);
         let names = Vec::from_iter(list(&program["dims"]).iter().filter_map(Value::as_str));
@@ -144,6 +146,9 @@ impl Plan<'_> {
         let (dtype, declared) = (dtype_of(&input["type"]), &program["outputs"][output]);
         let is_one = list(&program["inputs"]).len() == 1 && list(&declared["dims"]).is_empty();
         require(is_one && dtype.is_float() && own.len() == names.len(), "one window of floats")?;
+        let is_lopsided =
+            |(dim, rule): (_, &Rule)| *rule == Rule::MirrorAboutCell && sizes[dim] % 2 == 0;
+        require(!edges.iter().any(is_lopsided), "a mirror about a cell needs an odd window")?;
         require_exact(array.dtype, dtype)?;
         branch.may_wrap(edges.iter().filter(|it| *it.1 == Rule::Periodic).map(|it| it.0))?;
         let axes = own.iter().map(|dim| array.axis(dim)).collect::<Result<Vec<_>>>()?;
@@ -160,10 +165,18 @@ impl Plan<'_> {
         }
         let (floats, sizes) =
             (array.floats(), Vec::from_iter(names.iter().map(|&dim| sizes[dim] as u64)));
+        let numbers = Vec::from_iter(floats.iter().copied().map(Number::Float));
+        let rule = |dim| edges.get(dim).copied().unwrap_or(Rule::Missing);
+        let by_axis = Vec::from_iter(array.dims.iter().map(rule));
         let cell = |place| {
-            let window = taps
-                .iter()
-                .map(|at| Number::Float(array.neighbour(&floats, place, (&axes, &rules), at)));
+            let window = taps.iter().map(|at| match seams {
+                None => Number::Float(array.neighbour(&floats, place, (&axes, &rules), at)),
+                Some(seams) => {
+                    let index = array.index(place).into_iter().zip(at).map(|(x, by)| x as i64 + by);
+                    let cell = seams.value(array, [&numbers; 2], index.collect(), &by_axis);
+                    cell.unwrap_or(Number::Float(f64::NAN))
+                }
+            });
             Ok(outputs(program, &sizes, vec![window.collect()]).map_err(|_| Error::Unfit)?[*output]
                 .cells[0])
         };
