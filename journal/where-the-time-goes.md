@@ -133,3 +133,7 @@ These are the shares of all cores' time until 90% had finished writing, in the s
 4. **Shards are dealt unevenly.** In every run the most that a machine wrote was at least a fifth above the median, and with the scheduler such machines were last.
 5. **Three readings and three writings are most of the rest.** The median machine moves 10 GB, for which its disk needs 5.4 s, and it takes 6.3. So twice the limit probably needs parity that needs no network, and not only less CPU.
 6. Generating the source took 18.0 s with 0.5.0, and 32.5 s with the scheduler's build. That was one run each, and was not traced.
+
+## With the second scheduler
+
+**The question.** The rig has equal hosts, and cannot show a tail among hundreds. Does the scheduler that charges a move's cores end within 1.3 times the median machine, and who is last? Where do a mean, a smoothing and small jobs stand, which have not run at full size since 0.5.0?
