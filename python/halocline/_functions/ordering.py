@@ -24,7 +24,7 @@ def rank(line: Any, pct: bool) -> Any:
     return ranks / (len(line) - is_missing.sum()) if pct else ranks
 
 
-def median(window: Any, least: int, seams: Seams | None) -> Any:
+def median(window: Any, least: int) -> Any:
     cells = window[~np.isnan(window)]
     return np.median(cells) if len(cells) >= least else np.nan
 
@@ -38,7 +38,9 @@ def along(function: Any, plan: Plan, dim: str, **named: Any) -> Plan:
     return result.transpose(*plan.dims)
 
 
-def rolling_median(plan: Plan, axes: Mapping[str, Mapping[str, int]], least: int) -> Plan:
+def rolling_median(
+    plan: Plan, axes: Mapping[str, Mapping[str, int]], least: int, seams: Seams | None
+) -> Plan:
     """`axes` has the `rolling` step's `window`, `center` and `periodic` for each dimension."""
     floats = plan if plan.dtype.kind == "f" else plan.astype(float)
     sizes = {dim: it["window"] for dim, it in axes.items()}
@@ -47,6 +49,5 @@ def rolling_median(plan: Plan, axes: Mapping[str, Mapping[str, int]], least: int
     edges = {dim: "periodic" if it["periodic"] else "missing" for dim, it in axes.items()}
     trailing = [dim for dim, it in axes.items() if not it["center"]]
     made = translation(call, {})
-    return outputs_of(
-        made, [floats], sizes=sizes, edges=edges, trailing=trailing, **seams_for(floats, seams)
-    )[0]
+    across = seams_for(floats, seams)
+    return outputs_of(made, [floats], sizes=sizes, edges=edges, trailing=trailing, **across)[0]
