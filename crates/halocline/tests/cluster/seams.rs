@@ -97,7 +97,7 @@ fn grid(rng: &mut Rng, side: u64) -> (Array, Grid) {
     )
 }
 
-fn step(rng: &mut Rng, grid: &Grid, is_float: bool) -> Value {
+fn step(rng: &mut Rng, grid: &Grid, may_be_vector: bool) -> Value {
     let (dim, most) = (pick(rng, &["y", "y", "x"]), grid.rows - 2);
     let plane = pick(rng, &[["y", "x"], ["x", "y"], ["y", "x"], ["time", "y"]]);
     let window = |rng: &mut Rng, dim| json!({"dim": dim, "window": rng.u64(1..=most.min(6)), "center": rng.bool()});
@@ -136,7 +136,10 @@ fn step(rng: &mut Rng, grid: &Grid, is_float: bool) -> Value {
     };
     let mut seams = grid.seams.clone();
     seams["point"] = pick(rng, &["T", "U", "V", "F"]).into();
-    if is_float && rng.bool() && (!grid.rotates || step["op"] == "shift" || step["op"] == "diff") {
+    if may_be_vector
+        && rng.bool()
+        && (!grid.rotates || step["op"] == "shift" || step["op"] == "diff")
+    {
         seams["component"] = pick(rng, &["x", "y"]).into();
         seams["other"] = if grid.rotates { json!({"step": 1}) } else { Value::Null };
     }
@@ -154,7 +157,11 @@ async fn random_grids(flags: &str, seeds: std::ops::Range<u64>, side: u64) {
         for _ in 0..6 {
             let mut steps = grid.opening.clone();
             steps.push(json!({"op": "recall", "step": 0}));
-            steps.extend((0..pick(rng, &[1, 1, 2])).map(|_| step(rng, &grid, is_float)));
+            for _ in 0..pick(rng, &[1, 1, 2]) {
+                // A program's result has another type than the other component.
+                let may_be_vector = is_float && steps.iter().all(|step| step["op"] != "run");
+                steps.push(step(rng, &grid, may_be_vector));
+            }
             if rng.u8(..3) == 0 {
                 let part = json!({"start": rng.u64(..grid.rows)});
                 steps.push(json!({"op": "isel", "ranges": {pick(rng, &["y", "x"]): part}}));
