@@ -17,6 +17,10 @@ const LEAST_DEALT_A_SHARD: u64 = 4;
 const LARGE_SHARD_BYTES: u64 = 4 << 30;
 const MOST_SHARDS_A_NODE: usize = 32;
 const MOST_FURTHER_SHARDS: usize = 4096;
+/// A shard is the least work that can move off a late node, and shards differ in how they compress. So
+/// if a node would have fewer than this, of at least these bytes, it gets twice as many.
+const FINE_SHARDS_A_NODE: usize = 6;
+const COARSE_SHARD_BYTES: u64 = 512 << 20;
 
 impl Coordinator {
     /// Lays out and places a program's output. The shards of an edit's `base` stay where they are.
@@ -87,10 +91,11 @@ impl Coordinator {
 
 fn choose_layout(schema: &Schema, nodes: usize, given_bytes: Option<u64>) -> Layout {
     let bytes = given_bytes.unwrap_or_else(|| brick_bytes(schema.bytes(), nodes));
-    let in_shards = |shards: usize| {
-        Layout::choose(schema, bytes.min(limits::BRICK_BYTES), shards as u32)
-            .in_columns(&schema.region)
+    let bytes = bytes.min(limits::BRICK_BYTES);
+    let cut = |bytes, shards: usize| {
+        Layout::choose(schema, bytes, shards as u32).in_columns(&schema.region)
     };
+    let in_shards = |shards| cut(bytes, shards);
     let narrow = in_shards(nodes * ring::rounds(nodes, 0));
     let positions = narrow.positions(&schema.region);
     let dealt_together = if narrow.deals_columns() { positions.len(narrow.time_axis) } else { 1 };
@@ -98,7 +103,17 @@ fn choose_layout(schema: &Schema, nodes: usize, given_bytes: Option<u64>) -> Lay
     let groups = nodes * ring::rounds(nodes, most);
     let most = most.min((schema.bytes() / LARGE_SHARD_BYTES) as usize);
     let most = most.min(MOST_SHARDS_A_NODE * nodes).min(MOST_FURTHER_SHARDS);
-    in_shards(groups * (most / groups).max(1))
+    let layout = in_shards(groups * (most / groups).max(1));
+    let shards = layout.shard_count() as usize;
+    let is_coarse = shards < FINE_SHARDS_A_NODE * nodes
+        && 2 * shards <= MOST_FURTHER_SHARDS
+        && schema.bytes() / shards as u64 >= COARSE_SHARD_BYTES;
+    // Narrower columns have more halo, so they come second.
+    let finer = [bytes, given_bytes.unwrap_or(bytes / 2)].map(|bytes| cut(bytes, 2 * shards));
+    let is_finer = |it: &Layout| {
+        it.shard_count() as usize > shards && it.deals_columns() == layout.deals_columns()
+    };
+    finer.into_iter().find(|it| is_coarse && is_finer(it)).unwrap_or(layout)
 }
 
 struct Dealer {
@@ -251,6 +266,19 @@ mod tests {
             layout.shard_count()
         };
         assert_eq!([shards(32, 12), shards(32, 40), shards(32, 1000)], [384, 1280, 4000]);
+    }
+
+    #[test]
+    fn few_large_shards_are_halved_and_columns_are_narrowed_only_if_that_takes_it() {
+        let cut = |steps, lon, nodes| {
+            let schema = ocean([steps, 1, 2560, lon], [1, 1, 1280, 1200]);
+            let layout = choose_layout(&schema, nodes, None);
+            let brick = layout.clip(halocline_core::BrickId(0), &schema.region).unwrap();
+            (layout.shard_count() as usize / nodes, brick.cells() * 4 > limits::BRICK_BYTES / 2)
+        };
+        assert_eq!(cut(20_000, 6000, 300), (8, false));
+        assert_eq!(cut(20_000, 6000, 100), (8, true));
+        assert_eq!(cut(2000, 6000, 300).0, 4);
     }
 
     #[test]
