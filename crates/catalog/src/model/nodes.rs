@@ -110,6 +110,8 @@ pub struct HeldSet {
     /// Whether this node must read the bricks that it has already, before it vouches for them. Another node
     /// will delete its copies on that word, or this one has restarted since it reported damage.
     pub must_read: bool,
+    /// Whether it is only coming back from a substitute, which can wait.
+    pub is_returning: bool,
     /// Whether it is one place of a stripe.
     pub is_striped: bool,
     /// The other nodes that may have its shards, best first.

@@ -76,6 +76,12 @@ impl State {
                 replica_state: if is_proving { ReplicaState::Arriving } else { set.replicas[&id] },
                 safe_copies: self.safe_copies(set, silent),
                 must_read: is_proving || self.must_read(set, id),
+                is_returning: set.target.is_some()
+                    && set.replicas[&id] == ReplicaState::Arriving
+                    && set.is_settled(self.copies)
+                    && set
+                        .members()
+                        .all(|it| !self.draining.contains(&it) && !silent.contains(&it)),
                 is_striped: set.is_striped(),
                 drafts: is_filling.then(|| early.get(&at).cloned()).flatten().unwrap_or_default(),
                 others,

@@ -62,6 +62,8 @@ pub struct Services {
     pub deadlines: deadlines::Deadlines,
     /// Told whenever work starts that needs more than its budget.
     pub oversized: Notify,
+    /// Whether it has a part in a large job.
+    pub has_large_run: AtomicBool,
     /// What the node has done since it started, for its metrics.
     pub lifetime: Account,
 }
@@ -91,6 +93,7 @@ impl LocalNode {
             were_disks_fast: Arc::default(),
             deadlines: <_>::default(),
             oversized: Notify::new(),
+            has_large_run: false.into(),
             lifetime: errand(0),
             platform,
             settings,

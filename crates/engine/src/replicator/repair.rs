@@ -3,7 +3,7 @@
 //! They form one queue: the most endangered set first, and in each set the oldest version first, except
 //! that shards which have failed go last. Bricks start in that order, as fast as a budget of bytes allows.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::ready, stream};
 use halocline_catalog::{HeldSet, ReplicaSetId, ReplicaState};
@@ -28,6 +28,8 @@ use crate::{
 
 /// Filling stops for a new snapshot after this long, so that it hears of sets in more danger.
 const REPAIR_SLICE: Duration = Duration::from_secs(3);
+/// How long shards that come back from substitutes give way to large jobs.
+const RETURN_PATIENCE: Duration = Duration::from_secs(600);
 /// Repair leaves most of the memory and the network to jobs, and copies three large bricks at once.
 const BUDGET_BYTES: u64 = 3 * LARGE_BRICK_BYTES;
 /// A brick streams, so a larger one takes no more of the budget.
@@ -83,6 +85,9 @@ impl Replicator {
         filling.sort_by_key(|set| state.setbacks.rank(set));
         let mut due = filling.clone();
         due.retain(|set| state.setbacks.is_due(set, &state.whole));
+        let returning_since = filling.iter().any(|set| set.is_returning).then(Instant::now);
+        state.returning_since = returning_since.map(|now| state.returning_since.unwrap_or(now));
+        due.retain(|set| !self.must_give_way(set, state.returning_since));
         let (began, mut filled, mut should_pass_on) = (Instant::now(), Vec::new(), false);
         let outcomes = self.fill(&due, state).await;
         let mut left = if due.len() < filling.len() { Left::Setbacks } else { Left::Nothing };
@@ -126,6 +131,14 @@ impl Replicator {
         Ok(left)
     }
 
+    /// A shard that comes back from a substitute would slow the very node that was too slow for it. So it
+    /// waits while that has a large job, unless such shards have been waiting `since` too long ago.
+    fn must_give_way(&self, set: &HeldSet, since: Option<Instant>) -> bool {
+        set.is_returning
+            && self.local.has_large_run.load(Relaxed)
+            && since.is_some_and(|since| since.elapsed() < RETURN_PATIENCE)
+    }
+
     /// Leaves out the sets that have lost anything since their shards were seen whole, since other nodes
     /// will delete their copies on this one's word. False if there are any.
     async fn keep_unharmed(&self, sets: &mut Vec<&HeldSet>) -> Result<bool> {
@@ -146,7 +159,8 @@ impl Replicator {
         sets: &[&HeldSet],
         state: &mut RepairState,
     ) -> BTreeMap<ReplicaSetId, Option<Error>> {
-        let RepairState { whole, suspect, restorers, setbacks, .. } = state;
+        let RepairState { whole, suspect, restorers, setbacks, returning_since, .. } = state;
+        let returning_since = *returning_since;
         let account = errand(REPAIR_USER);
         let queue = Queue {
             replicator: self,
@@ -177,8 +191,12 @@ impl Replicator {
         let (began, queue) = (Instant::now(), &queue);
         let places = stream::iter(places).take_while(|_| ready(began.elapsed() < REPAIR_SLICE));
         let repair = |(manifest, it): (Result<Manifest>, Lacking)| async move {
+            let set = sets.iter().find(|set| set.id == it.set)?;
+            let may_start = |_: &Head| !self.must_give_way(set, returning_since);
             let mut result = match &manifest {
-                Ok(manifest) => queue.repair(queue.reach_head().await?, &it, manifest).await,
+                Ok(manifest) => {
+                    queue.repair(queue.reach_head().await.filter(may_start)?, &it, manifest).await
+                }
                 Err(error) => Err(error.clone()),
             };
             if result.is_err() && Stripe::is_parity(it.shard.index) {

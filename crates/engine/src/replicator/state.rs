@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use halocline_catalog::{HeldSet, ReplicaSetId, ReplicaState};
 use halocline_core::ShardId;
+use tokio::time::Instant;
 
 use super::{Restorer, setbacks::Setbacks};
 
@@ -23,6 +24,8 @@ pub struct RepairState {
     /// They last until every set is filled.
     pub restorers: Option<Restorers>,
     pub setbacks: Setbacks,
+    /// Since when some set has been [coming back](HeldSet::is_returning).
+    pub returning_since: Option<Instant>,
 }
 
 pub struct Restorers {

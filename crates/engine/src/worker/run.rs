@@ -82,6 +82,10 @@ impl Run {
         self.context.bytes_left()
     }
 
+    pub fn is_large(&self) -> bool {
+        !self.context.resources.output_account().priority().is_small()
+    }
+
     pub fn maker(&self) -> &Maker {
         &self.maker
     }

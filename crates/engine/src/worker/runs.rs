@@ -1,6 +1,9 @@
 //! The runs that this node is working on, from their first assignment until they are released.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use halocline_core::{Result, StageId, error};
 use tokio::{sync::watch, time::timeout};
@@ -89,6 +92,7 @@ impl Runs {
         self.table.send_modify(|table| {
             run = table.entry(id).or_insert_with(|| new.clone()).clone();
             run.add_sources(setup);
+            self.note_large(table);
         });
         if !Arc::ptr_eq(&run, &new) {
             return Ok(run);
@@ -110,10 +114,17 @@ impl Runs {
         }
     }
 
+    fn note_large(&self, table: &BTreeMap<RunId, Arc<Run>>) {
+        self.services.local.has_large_run.store(table.values().any(|run| run.is_large()), Relaxed);
+    }
+
     /// Stops some runs, tells the catalog which jobs are left, and says whether any may leave files behind.
     fn stop(&self, which: impl Fn(&RunId) -> bool) -> bool {
         let mut stopped = Vec::new();
-        self.table.send_modify(|table| stopped.extend(table.extract_if(.., |id, _| which(id))));
+        self.table.send_modify(|table| {
+            stopped.extend(table.extract_if(.., |id, _| which(id)));
+            self.note_large(table);
+        });
         let jobs = self.table.borrow().keys().map(|id| id.stage.job).collect();
         self.services.local.catalog.report_jobs(jobs);
         stopped.iter().for_each(|(_, run)| run.stop());

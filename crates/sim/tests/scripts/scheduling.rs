@@ -17,7 +17,7 @@ use crate::{
     SECOND, committed, cumsum,
     endings::{coordinator, record},
     on_reached, play,
-    stripes::boot_all,
+    stripes::{boot_all, locate},
     voters,
 };
 
@@ -144,7 +144,7 @@ fn a_deadly_brick_kills_only_its_replicas() {
     cluster.run(async {
         repaired(client).await;
         let source = upload(client).await;
-        let placement = crate::stripes::locate(&cluster, &source).await.placement;
+        let placement = locate(&cluster, &source).await.placement;
         let replicas = placement.replicas(0).into_iter().map(|it| cluster.node_at(&it.addr));
         let replicas = Vec::from_iter(replicas);
         replicas[1..].iter().for_each(|&it| cluster.machines[it].set_disk_time(12 * DISK_TIME));
@@ -171,5 +171,40 @@ fn a_deadly_brick_kills_only_its_replicas() {
         boot_all(&cluster);
         cluster.sleep(60 * SECOND).await;
         assert_ne!(record(&cluster, job.id).await.state, JobState::Running);
+    });
+}
+
+#[test]
+fn shards_come_back_from_substitutes_only_after_a_large_job() {
+    let mut setup = Setup { nodes: 6, dead_after: 600 * SECOND, ..Setup::new(0) };
+    (setup.settings.brick_bytes, setup.settings.striping) = (Some(256 << 10), Striping::Never);
+    let cluster = Cluster::new(setup);
+    play(&cluster, async |client, small| {
+        let (shape, cells) = ([8, 5 << 17], vec![0; 40 << 20]);
+        let array = Array::from_bytes(&["time", "y"], "float64", &shape, &[8, 4096], cells);
+        let (large, _) = committed(client, client.upload("c", array.unwrap()).await).await;
+        let spared = voters(&cluster).await;
+        let victim = (0..6).find(|node| !spared.contains(node)).unwrap();
+        let machine = &cluster.machines[victim];
+        machine.crash();
+        client.entry.set(Some(spared[0]));
+        let (output, _) = crate::derive(client, &small, &cumsum()).await;
+        let is_back = async || {
+            let placement = locate(&cluster, &output).await.placement;
+            let has_victim =
+                |&it: &u32| placement.replicas(it).iter().any(|it| it.addr == machine.addr());
+            placement.shards().filter(has_victim).count() > 0
+        };
+        let slow = cluster.machines.iter().filter(|it| it.addr() != machine.addr());
+        slow.for_each(|it| it.set_disk_time(5 * DISK_TIME));
+        boot_all(&cluster);
+        let job = client.derive(&large, &cumsum(), "d").await.unwrap();
+        cluster.sleep(20 * SECOND).await;
+        assert_eq!(record(&cluster, job.id).await.state, JobState::Running);
+        assert!(!is_back().await);
+        lift_limits(&cluster);
+        committed(client, job).await;
+        repaired(client).await;
+        assert!(is_back().await);
     });
 }
