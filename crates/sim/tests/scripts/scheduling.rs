@@ -204,7 +204,7 @@ fn shards_come_back_from_substitutes_only_after_a_large_job() {
         assert!(!is_back().await);
         lift_limits(&cluster);
         committed(client, job).await;
-        repaired(client).await;
+        cluster.sleep(30 * SECOND).await;
         assert!(is_back().await);
     });
 }

@@ -107,8 +107,6 @@ struct Shard {
     was_striped: bool,
     /// Its cells, once a node has counted them.
     cells: Option<u64>,
-    /// How many of its tasks have been set aside.
-    handovers: u32,
 }
 
 pub struct Tally<'a> {
@@ -215,7 +213,6 @@ impl<'a> Tally<'a> {
                 keepers_may_reuse,
                 was_striped,
                 cells: None,
-                handovers: 0,
             };
             tally.shards.insert(index, shard);
             voters.iter().for_each(|voter| tally.assign(index, voter, order.clone()));
@@ -450,7 +447,6 @@ impl<'a> Tally<'a> {
     /// What the workers are told. A lost node is not slow, and may be quick once it returns.
     pub fn outlook(&self) -> Outlook {
         let mut slow = self.speeds.slow();
-        slow.extend(self.relieved.iter().filter(|&&node| self.is_slow(node)));
         slow.retain(|&node| !self.roll.verdict(node).is_lost());
         let lost = self.losses.iter().flat_map(|(losses, _)| &losses.shards).copied().collect();
         let late = self.backlogs.late.clone();

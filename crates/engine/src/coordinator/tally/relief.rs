@@ -18,13 +18,11 @@ use crate::{
     wire::{Loan, Report, ShardTask, TaskState},
 };
 
-/// How often one shard's work may change hands. Each time drops the bricks that are under way.
-const MOST_HANDOVERS: u32 = 6;
-/// Others go round a node that has been relieved, while its rate is under this part of the usual one.
-const GONE_ROUND: f64 = 0.75;
 /// Work that reads no source makes an archive, which later jobs want evenly spread. So it moves only
 /// off a node whose pace is under this.
 const POOR_ARCHIVER: f64 = 0.2;
+/// What a substitute at a striped shard is charged for its lenders' work.
+const LENDING_IN_STRIPES: f64 = 0.75;
 /// The first guess of the links counts on so many tasks a node, however few a stage has.
 const LEAST_TASKS: f64 = 12.0;
 /// How often the forecast is logged at first, and for how many of the latest nodes.
@@ -82,7 +80,11 @@ impl Tally<'_> {
     pub(super) fn work(&self, shard: &Shard, node: NodeId, order: &ShardTask) -> Work {
         let has_source = shard.plan.sources.iter().any(|it| it.id == node);
         match order {
-            // A stripe was chosen for its fast links.
+            // A stripe was chosen for its fast links, so lending only adds to the work.
+            ShardTask::Borrow(_) if shard.was_striped && !has_source => {
+                let work = self.work_from(shard, &[]);
+                Work { density: work.density + LENDING_IN_STRIPES, ..work }
+            }
             _ if shard.was_striped => self.work_from(shard, &[]),
             ShardTask::Copy { from, .. } => self.work_from(shard, from),
             ShardTask::Borrow(loan) if !has_source => self.borrowed_work(shard, loan),
@@ -96,7 +98,7 @@ impl Tally<'_> {
 
     pub(super) fn work_from(&self, shard: &Shard, lenders: &[Peer]) -> Work {
         let lenders = lenders.iter().map(|lender| lender.id).filter(|&it| self.answers(it));
-        let (quick, slow): (Vec<_>, _) = lenders.partition(|&it| !self.is_slow(it));
+        let (quick, slow): (Vec<_>, _) = lenders.partition(|&it| !self.speeds.is_slow(it));
         let cells = shard.cells.map_or(self.usual_cells, |cells| cells as f64);
         Work {
             cells,
@@ -110,12 +112,6 @@ impl Tally<'_> {
         let task = &shard.tasks[&node];
         let all = self.work(shard, node, &task.order);
         Work { cells: (all.cells - task.progress.cells_done as f64).max(1.0), ..all }
-    }
-
-    /// Whether other nodes should not wait for this one, if they have a choice.
-    pub(super) fn is_slow(&self, node: NodeId) -> bool {
-        self.speeds.is_slow(node)
-            || self.relieved.contains(&node) && self.forecast.pace(node) < GONE_ROUND
     }
 
     /// Relieves the latest node of one task, for as long as that helps any. Gives the nodes whose
@@ -177,17 +173,11 @@ impl Tally<'_> {
             !shard.was_striped
                 && !shard.ties(node)
                 && self.may_lose(shard, node)
-                && shard.handovers < MOST_HANDOVERS
                 && self.forecast.is_relieved(node, &self.work_left(shard, node))
         });
         let movable = Vec::from_iter(movable.map(|(index, _)| index));
-        if let Some((index, rival)) = self.best_rival(node, &movable) {
-            self.put_aside(index, node, true);
-            self.put_aside(index, rival, false);
-            return Some(self.roll.peer(rival).clone());
-        }
         let (index, taker) = self.best_substitute(node, &movable)?;
-        self.put_aside(index, node, true);
+        self.put_aside(index, node);
         let order = self.order(&self.shards[&index], Want::Maker);
         self.name_substitute(index, &taker, order);
         Some(taker)
@@ -199,20 +189,6 @@ impl Tally<'_> {
         }
         self.work_left(shard, node).lenders.is_empty()
             || self.forecast.is_under(POOR_BORROWER, node)
-    }
-
-    /// A node whose task at one of these shards is set aside, and would now be finished sooner.
-    fn best_rival(&self, late: NodeId, shards: &[u32]) -> Option<(u32, NodeId)> {
-        let tasks =
-            shards.iter().flat_map(|index| self.live(&self.shards[index]).zip(repeat(index)));
-        let aside = tasks.filter(|((node, task), _)| {
-            task.is_working() && task.is_aside && !task.folds() && self.is_heard(*node)
-        });
-        let ends = aside.map(|((node, _), &index)| {
-            (self.forecast.end_with(node, &self.work_left(&self.shards[&index], node)), index, node)
-        });
-        let (end, index, rival) = ends.min_by(|a, b| a.0.total_cmp(&b.0))?;
-        self.forecast.beats(end, late).then_some((index, rival))
     }
 
     /// A further node for one of these shards: that whose lenders would finish first, counting twice
@@ -243,23 +219,17 @@ impl Tally<'_> {
         for index in self.shards_of(node) {
             let shard = &self.shards[&index];
             if self.hopeful(shard).any(|it| it == node) && shard.ties(node) {
-                self.put_aside(index, node, true);
+                self.put_aside(index, node);
             }
         }
     }
 
-    fn put_aside(&mut self, index: u32, node: NodeId, is_aside: bool) {
+    fn put_aside(&mut self, index: u32, node: NodeId) {
         let (account, basis) = (|| self.forecast.account_of(node), || self.forecast.basis());
-        tracing::debug!(shard = index, is_aside, "a task changes hands: {} {}", account(), basis());
+        tracing::debug!(shard = index, "a task is set aside: {} {}", account(), basis());
         let work = self.work_left(&self.shards[&index], node);
-        if is_aside {
-            self.forecast.remove(node, &work);
-            self.relieved.insert(node);
-        } else {
-            self.forecast.add(node, &work);
-        }
-        let shard = self.shard(index);
-        shard.handovers += u32::from(is_aside);
-        shard.tasks.entry(node).and_modify(|task| task.is_aside = is_aside);
+        self.forecast.remove(node, &work);
+        self.relieved.insert(node);
+        self.shard(index).tasks.entry(node).and_modify(|task| task.is_aside = true);
     }
 }

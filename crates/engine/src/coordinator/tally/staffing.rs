@@ -106,7 +106,7 @@ impl Tally<'_> {
             }
             let is_repeat = self.would_repeat(shard, peer.id, order)?;
             let is_unfit = self.is_missed(peer.id)
-                || self.is_slow(peer.id) && self.relieved.contains(&peer.id);
+                || self.speeds.is_slow(peer.id) && self.relieved.contains(&peer.id);
             let lacks_kept_work = want == Want::Maker && !kept_on.contains(&peer.id);
             let is_poor =
                 (is_repeat, is_unfit, lacks_kept_work, self.has_other_place(shard, peer.id));
@@ -119,7 +119,7 @@ impl Tally<'_> {
             let end = self.forecast.end_with(peer.id, &work).to_bits();
             // The same replicas get the same substitute from job to job, which keeps groups few.
             let draw = Digest::of_value(&(sources.first().map(|first| first.id), peer.id));
-            let is_slow = self.is_slow(peer.id);
+            let is_slow = self.speeds.is_slow(peer.id);
             let rank = (is_poor, is_outside, crowds, is_slow, !heirs.contains(peer), end, draw);
             Some((rank, peer, !(is_repeat || is_unfit || crowds || is_slow)))
         });
@@ -178,7 +178,11 @@ impl Tally<'_> {
                 source.lenders.retain(is_free);
             }
             source.lenders.sort_by_key(|&Peer { id, .. }| {
-                (self.is_slow(id), !shard.ballot.has_voted(id), self.forecast.to_lend(id) as u64)
+                (
+                    self.speeds.is_slow(id),
+                    !shard.ballot.has_voted(id),
+                    self.forecast.to_lend(id) as u64,
+                )
             });
         }
         ShardTask::Borrow(loan)

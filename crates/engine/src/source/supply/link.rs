@@ -89,6 +89,13 @@ impl Link {
         turn.await.expect("the link outlives those that wait for it")
     }
 
+    /// The bytes that are on their way from a supplier, or that the node lacks and is to ask it for.
+    pub fn owed_by(&self, supplier: NodeId) -> u64 {
+        let State { coming, lacking, .. } = &*self.0.lock();
+        let queued = lacking.iter().filter(|it| it.supplier == supplier).map(|it| it.bytes);
+        queued.chain(coming.get(&supplier).copied()).sum()
+    }
+
     /// Its full use since the last sample, once that has lasted this long.
     pub fn sample(&self, least: Duration) -> Option<FullUse> {
         let full_use = &mut self.0.lock().full_use;

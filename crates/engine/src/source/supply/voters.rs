@@ -255,6 +255,10 @@ impl Wanted {
         if lenders.is_empty() && source.rebuilder.is_none() {
             lenders = self.in_turn_to(&peers.patient(), holders.clone());
         }
+        if others.is_empty() {
+            // Each lender then gives in proportion to its speed.
+            lenders.sort_by_cached_key(|lender| voters.supply.link.owed_by(lender.id));
+        }
         for lender in lenders {
             match self.ask_in_turn(&lender, self.call(others.clone()), timeouts::SLOW_READ).await {
                 Ok(tiles) => return Some(tiles),

@@ -25,7 +25,7 @@ const LEAST_GAIN: f64 = 0.03;
 /// The seconds that are added to each of those margins.
 const SLACK: f64 = timeouts::HICCUP.as_secs_f64();
 /// Nothing moves before this part of the stage has passed, so that a short stall moves nothing.
-const EARLIEST: f64 = 0.2;
+const EARLIEST: f64 = 0.25;
 /// A link is taken to carry a usual node's source in this many times the stage. Borrowed cells come
 /// in lumps, so a borrower has a say in that only once it has had the time for a task, or has made half.
 const FIRST_GUESS_OF_LINK: f64 = 6.0;
@@ -94,6 +94,8 @@ pub struct Forecast {
     sound_end: f64,
     /// The most that those two ends have differed, since work could first move.
     scatter: f64,
+    /// How long the median node takes over its own tasks.
+    usual_length: f64,
 }
 
 impl Forecast {
@@ -135,18 +137,26 @@ impl Forecast {
         if age >= EARLIEST * forecast.length() && age > forecast.latency {
             forecast.scatter = self.scatter.max(forecast.sound_end - forecast.usual_end);
         }
+        forecast.usual_length =
+            if self.is_ending() { self.usual_length } else { forecast.length() };
         forecast.usual_borrowing = forecast.link_rate(task_cells, node_cells);
         forecast
     }
 
+    /// The median borrower's rate. Busy cores slow a link, and one poor borrower says little of others.
     fn link_rate(&self, task_cells: f64, node_cells: f64) -> f64 {
-        let seconds = FIRST_GUESS_OF_LINK * self.length() * task_cells / node_cells;
-        let mut all = Gauge { work: task_cells, seconds };
-        let measured = self.nodes.values().map(|it| it.rates.borrowed);
-        for link in measured.filter(|it| it.seconds >= seconds || it.work >= task_cells / 2.0) {
-            all.add(link.work, link.seconds, f64::INFINITY);
-        }
-        all.rate().unwrap_or(f64::INFINITY)
+        let seconds = FIRST_GUESS_OF_LINK * self.usual_length * task_cells / node_cells;
+        let links = self.nodes.values().map(|it| it.rates.borrowed);
+        let measured = links.filter(|it| it.seconds >= seconds || it.work >= task_cells / 2.0);
+        let guess = task_cells / seconds.max(f64::EPSILON);
+        let busy_guess = guess / (1.0 + self.on_cores / 2.0);
+        let rate = median(measured.filter_map(|it| it.rate()).chain([busy_guess])).unwrap_or(guess);
+        if self.is_ending() { rate.max(guess) } else { rate }
+    }
+
+    /// Whether most nodes have finished their own tasks, so that a move costs nothing.
+    fn is_ending(&self) -> bool {
+        self.usual_end == 0.0 && self.usual_making.is_some()
     }
 
     /// What some work costs the node that does it, and each of its lenders. Reading passes to the
@@ -287,8 +297,9 @@ impl Forecast {
 
     fn is_later_than(&self, part: f64, node: NodeId, end: f64) -> bool {
         // One node that has stopped may itself have delayed all first bricks.
-        let latency = if self.has_stopped(node) { 0.0 } else { self.latency };
-        let margin = (part * self.length()).max(latency / 2.0) + SLACK;
+        let (latency, slack) =
+            if self.has_stopped(node) { (0.0, SLACK) } else { (self.latency, 2.0 * SLACK) };
+        let margin = (part * self.length()).max(latency / 2.0) + slack;
         let is_measured = self.usual_making.is_some() && latency < self.age;
         is_measured && end > self.usual_end + margin
     }
@@ -308,7 +319,8 @@ impl Forecast {
     /// The end before which no node is worth relieving, if this one cannot be. Its own end may be a
     /// false alarm, so that holds only up to a point.
     pub fn floor_set_by(&self, node: NodeId) -> f64 {
-        let most = self.usual_end + 3.0 * TOLERANCE * self.length();
+        let most =
+            if self.is_ending() { 0.0 } else { self.usual_end + 3.0 * TOLERANCE * self.length() };
         (self.end(node) - 2.0 * LEAST_GAIN * self.length()).min(most)
     }
 

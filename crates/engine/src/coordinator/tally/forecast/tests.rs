@@ -38,10 +38,10 @@ fn late(forecast: &Forecast) -> Vec<u64> {
 }
 
 #[test]
-fn no_node_is_late_in_the_first_fifth_nor_for_a_small_lag() {
+fn no_node_is_late_in_the_first_quarter_nor_for_a_small_lag() {
     let ages = || (1..120).map(|it| f64::from(it) / 4.0);
     let late_after = |pace| ages().find(|&age| after(age, pace, 6.0).is_late(NodeId(0)));
-    assert_eq!([0.0, 0.5, 0.8, 0.9].map(late_after), [Some(2.5), Some(2.5), Some(3.5), None]);
+    assert_eq!([0.0, 0.5, 0.8, 0.9].map(late_after), [Some(3.0), Some(3.0), Some(3.75), None]);
 }
 
 #[test]
