@@ -338,6 +338,8 @@ pub struct Outlook {
     /// How long none of the other nodes has done any work.
     pub still_for: Duration,
     pub lost: LostShards,
+    /// Whether any substitute has been named, which will need the links.
+    pub has_substitutes: bool,
 }
 
 /// What came of one assignment.

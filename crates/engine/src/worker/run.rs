@@ -125,7 +125,9 @@ impl Run {
         work.await
     }
 
-    pub fn take_outlook(&self, Outlook { slow, stalled, late, unkept, still_for, lost }: &Outlook) {
+    pub fn take_outlook(&self, outlook: &Outlook) {
+        let Outlook { slow, stalled, late, unkept, still_for, lost, has_substitutes } = outlook;
+        self.context.supply.note_substitutes(*has_substitutes);
         self.maker.exchange().iter().for_each(|exchange| exchange.note_lost(lost));
         unkept
             .iter()

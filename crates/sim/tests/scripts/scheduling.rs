@@ -198,7 +198,7 @@ fn shards_come_back_from_substitutes_only_after_a_large_job() {
         let slow = cluster.machines.iter().filter(|it| it.addr() != machine.addr());
         slow.for_each(|it| it.set_disk_time(5 * DISK_TIME));
         boot_all(&cluster);
-        let job = client.derive(&large, &cumsum(), "d").await.unwrap();
+        let job = client.derive(&large, &cumsum(), "c").await.unwrap();
         cluster.sleep(20 * SECOND).await;
         assert_eq!(record(&cluster, job.id).await.state, JobState::Running);
         assert!(!is_back().await);

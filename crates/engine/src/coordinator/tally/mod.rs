@@ -458,6 +458,7 @@ impl<'a> Tally<'a> {
             unkept: self.unkept.clone(),
             still_for: self.speeds.still_for(),
             lost,
+            has_substitutes: self.substitutes > 0,
         }
     }
 

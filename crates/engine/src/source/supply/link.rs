@@ -22,6 +22,8 @@ const QUEUE_TIME: Duration = Duration::from_millis(100);
 const LEAST_STRETCHES: usize = 2;
 /// Stretches that the node lacks may have this many times as much, since they wait for a disk too.
 const LACKING_DEPTH: u64 = 4;
+/// A link that brings less than this part of what the disk moves is slow enough to hold substitutes up.
+const LEAST_SPARED: f64 = 0.15;
 
 #[derive(Clone)]
 pub struct Link(Arc<Mutex<State>>);
@@ -43,6 +45,9 @@ struct State {
     sparing: VecDeque<Request>,
     /// The bytes that have come, each counted for less as time passes.
     arrived: f64,
+    /// The stored bytes that it has brought in place of the disk.
+    spared: u64,
+    is_wanted: bool,
     full_use: FullUse,
     updated: Instant,
 }
@@ -70,6 +75,8 @@ impl Link {
             lacking: VecDeque::new(),
             sparing: VecDeque::new(),
             arrived: 0.0,
+            spared: 0,
+            is_wanted: false,
             full_use: FullUse::default(),
             updated: Instant::now(),
         })))
@@ -87,6 +94,20 @@ impl Link {
         let ((sender, turn), bytes) = (oneshot::channel(), STRETCH_BYTES);
         self.change(|state| state.sparing.push_back(Request { supplier, bytes, sender }));
         turn.await.expect("the link outlives those that wait for it")
+    }
+
+    pub fn note_spared(&self, bytes: u64) {
+        self.0.lock().spared += bytes;
+    }
+
+    pub fn set_wanted(&self, is_wanted: bool) {
+        self.0.lock().is_wanted = is_wanted;
+    }
+
+    /// Whether to leave it to substitutes: they want it, and it has spared the disk little of its `bytes`.
+    pub fn is_better_left(&self, bytes: u64) -> bool {
+        let state = self.0.lock();
+        state.is_wanted && (state.spared as f64) < LEAST_SPARED * bytes as f64
     }
 
     /// The bytes that are on their way from a supplier, or that the node lacks and is to ask it for.

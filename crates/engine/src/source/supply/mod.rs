@@ -66,6 +66,8 @@ pub struct Supply {
     open: Mutex<OpenBricks>,
     thrift: Thrift,
     link: Link,
+    /// What the disks had moved when the run began.
+    disk_bytes_before: u64,
     /// By disk, the queues of those that wait for it to have time to spare, and to be idle.
     disk_queues: Vec<[sync::Mutex<()>; 2]>,
 }
@@ -98,8 +100,14 @@ impl Supply {
             open: Mutex::default(),
             thrift: Thrift::new(&local.platform.disk_meter, workers.cores(), verdict, bytes),
             link: Link::new(workers.cores()),
+            disk_bytes_before: local.platform.disk_meter.load().bytes,
             disk_queues: (0..workers.disks()).map(|_| <_>::default()).collect(),
         }
+    }
+
+    /// See [`Outlook::has_substitutes`](crate::wire::Outlook::has_substitutes).
+    pub fn note_substitutes(&self, has_substitutes: bool) {
+        self.link.set_wanted(has_substitutes);
     }
 
     /// Gives a voter a stretch of which this node is the supplier. Its tiles are unchecked.
@@ -248,7 +256,11 @@ impl Supply {
     fn is_taking_useful(&self) -> bool {
         let is_disk_bound = self.local.store.load().borrow().is_disk_bound();
         self.local.settings.sharing == Sharing::Always
-            || (is_disk_bound && !self.thrift.is_link_slow(&self.link))
+            || (is_disk_bound
+                && !self.thrift.is_link_slow(&self.link)
+                && !self.link.is_better_left(
+                    self.local.platform.disk_meter.load().bytes - self.disk_bytes_before,
+                ))
     }
 
     /// Waits until a disk is running out of work, or with `until_idle` has none. Queue a read before

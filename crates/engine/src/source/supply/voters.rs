@@ -233,8 +233,10 @@ impl Wanted {
             first = spare_time(false) => return Err(Some(first)),
         };
         // Its bytes will come even if the disk overtakes them, so it keeps its turn until then.
+        let link = supply.link.clone();
         let taking = tokio::spawn(async move {
             let tiles = ask(&source, &supplier, call, silence, patience).await.ok()?;
+            link.note_spared(tiles.iter().map(|tile| tile.len() as u64).sum());
             count(&source, Some(turn), Counter::SharedBytesSent, &tiles);
             Some(tiles)
         });

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use halocline_core::NodeId;
 
-use super::rates::{Gauge, Rates, median, quantile};
+use super::rates::{Rates, median, quantile};
 use crate::timeouts;
 
 /// A node that is slower than usual is expected to stay so for this many times the stage's age. So

@@ -1,6 +1,6 @@
 //! Twelve nodes that began with twelve tasks, of a second each.
 
-use super::*;
+use super::{super::rates::Gauge, *};
 
 const TASK: f64 = 100.0;
 
