@@ -84,6 +84,21 @@ The first row is calculated. In the second, spares already wait for the author's
 
 **A wrong guess** was that a closer tolerance would finish sooner. It names sound nodes, which then neither lend nor stand in, and whose front votes all move until the next report.
 
+Those figures are from before one of the simulator's tests showed that equal but erratic nodes were named early in a stage, with 831 hedges.
+A late node must now also be slower than chance allows for the number of its passes, once the median node has made eight.
+
+## Slow is not stalled
+
+**Problem.** On 300 machines, cumsums with about 225 substitutes counted from 1,200 to 14,000 hedges, and one with 469 counted 62,000. Their times followed the hedges. A smoothing counted 150,000, and sent 347 GB.
+
+One list named both the nodes at half speed and those that had stopped, and everything went round both. Two costs of that were found by reading, and were not reproduced.
+
+- A borrower whose three lenders were all on the list had no sound one. Its fallback then asked all three for every stretch, which is 2,000 hedges a shard.
+  With 70 nodes of 300 called slow, as in the worst run, about 25 of 469 substitutes would have had such lenders, which accounts for 50,000.
+- A slow witness of a stored rim only looks up a hash. The spare that took its place borrowed the whole brick, for every brick of every slow node.
+
+A node is now *stalled* if its disk, its link or its reports have all but stopped, or it has under 15% of the usual speed. Only that makes a borrower or a rim's author give up on it. One slow peer is never hedged by another.
+
 ## Many troubled peers
 
 Four slow or silent peers used to mean overload, which stretched every timeout and held hedges back, even among hundreds. It now takes over a quarter of the peers that a node knows, between four and thirteen.

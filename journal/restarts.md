@@ -42,3 +42,19 @@ In the simulator, two of seven nodes restart after 99 of their 144 bricks, in a 
 | A cumsum whose finished bricks are not found | 83 | 23.3 |
 | A cumsum | 2 | 15.2 |
 | A smoothing | 1 | 15.1 |
+
+Those runs, and the next, were made before taken-up bricks were read. These are single runs of a cumsum with parity on 12 nodes with disks and links of 20 MB/s, which takes 8.1 to 10.1 s with no fault.
+The machine's load was about 55. Keepers took nothing up yet, and a holder has only eleven bricks, most of which are under way at once.
+
+| Every 3 s | Before: seconds, GB read, GB written | With the logbook |
+|---|---|---|
+| One node is killed, and is back after 1 s | 14.0, 1.31, 1.13 | 12.4, 1.18, 1.14 |
+| The same in a smoothing | 15.7, 1.57, 1.32 | 16.8, 1.64, 1.31, with a fourth kill |
+| Another node is killed, and started at once | 43.7, 4.55, 3.16 | 20.3, 1.92, 1.64 |
+
+**Reading the bricks back costs one reading of the node's output so far.** By calculation that is a few percent of a job on flash, and up to a third on slow disks. So a restart loses a second of computing, and not of time.
+
+## A substitute for a node that died late
+
+It still computes the whole shard. To copy the bricks that three nodes had agreed on would need votes by brick, since a dead node's vote on a shard never comes. That was not built.
+At full size a shard has about 500 MB of source and 230 MB of output, and one of the two must cross the substitute's link. So it could save at most 1.6 s, and nothing where the output is as large as the source.
