@@ -130,6 +130,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Parity and the analysis steps, again](second-parity-check.md) | A wrong reduction of a transposed array |
 | [The last check of 0.4.0](final-check.md) | No wrong cell or loss, a crash in `put`, and plans that exceed `--memory` |
 | [Votes, drafts and clones](votes-and-clones-check.md) | A moved disk that carries a faulty vote, an old image that is not held, and copied folders that nothing syncs |
+| [The supply, the scheduler and restarts](supply-and-scheduler-check.md) | A folder that moves in mid-job, damaged bricks that a restart took up, and a deadly cell that spreads |
 | [Checking whole plans](plan-checks.md) | Random steps, tried on the reference |
 | [Libraries and keys](libraries.md) | The code read against its libraries, and plans at the limits |
 | [Counts](scale-counts.md) | What a job costs as chunks multiply, and the naive designs |
