@@ -82,6 +82,8 @@ pub struct Windows {
     sheets: Option<(Tiling, OnPause)>,
     /// The sheets of which some tiles have yet to be taken, by position.
     open: BTreeMap<Vec<u64>, Sheet>,
+    /// The memory of the last one, for the next.
+    spare_slices: Vec<Tile>,
 }
 
 #[derive(Default)]
@@ -93,8 +95,8 @@ struct Sheet {
 
 impl Windows {
     pub fn new(stencil: Stencil, input: DType, halos: Vec<Halo>, runner: Option<Runner>) -> Self {
-        let (spare, scratch, open) = Default::default();
-        Self { stencil, input, halos, spare, scratch, runner, sheets: None, open }
+        let (spare, scratch, open, spare_slices) = Default::default();
+        Self { stencil, input, halos, spare, scratch, runner, sheets: None, open, spare_slices }
     }
 
     pub fn in_sheets(self, sheets: Option<Tiling>, on_pause: &OnPause) -> Self {
@@ -116,7 +118,7 @@ impl Windows {
         let (all, mut sheet) =
             (slices.positions(), self.open.remove(&position).unwrap_or_default());
         if (sheet.slices.len() as u64) < all.cells() {
-            let mut slice = Tile::default();
+            let mut slice = self.spare_slices.pop().unwrap_or_default();
             slice.reset(slices.tile(&all.point(sheet.slices.len() as u64)), operator.dtype);
             let is_made = self.compute(operator, inputs, &mut slice)?.is_ready();
             assert!(is_made, "only a program pauses");
@@ -134,6 +136,8 @@ impl Windows {
         }
         if sheet.cells_taken < slices.region.cells() {
             self.open.insert(position, sheet);
+        } else if position != sheets.positions().point(sheets.positions().cells() - 1) {
+            self.spare_slices = sheet.slices;
         }
         if is_whole { Poll::Ready(Ok(())) } else { Poll::Pending }
     }

@@ -38,6 +38,8 @@ pub struct Sequence {
     /// The bytes that may be on their way without any room to spare, and the most that it holds in all.
     reserved: u64,
     memory_bytes: u64,
+    /// The bytes that may be on their way if there is room.
+    most: u64,
     /// Whether a read was `Pending`.
     is_stopped: bool,
 }
@@ -115,7 +117,13 @@ impl Sequence {
         }
         let memory_bytes = passed.min(reserved + REACH_BYTES.min(reserved) + most_kept);
         let (coming, held) = Default::default();
-        Self { bricks, reads, unasked, coming, held, reserved, memory_bytes, is_stopped: false }
+        let (most, is_stopped) = (MOST_BYTES, false);
+        Self { bricks, reads, unasked, coming, held, reserved, memory_bytes, most, is_stopped }
+    }
+
+    /// Has it ask for no more than it has reserved room for.
+    pub fn within_its_room(self) -> Self {
+        Self { most: self.reserved.max(1), ..self }
     }
 
     /// Asks for as many more stretches as there is room for. It needs the async runtime.
@@ -124,7 +132,7 @@ impl Sequence {
             all.map(|it| it.stretch.bytes.max(LEAST_BYTES)).sum::<u64>()
         };
         while let Some(&Stretch { brick, bytes, .. }) = self.unasked.front()
-            && sum(&mut self.coming.iter()) < MOST_BYTES
+            && sum(&mut self.coming.iter()) < self.most
         {
             let own = sum(&mut self.coming.iter().filter(|it| it.room.is_none()));
             let (open, fits) = (

@@ -32,6 +32,9 @@ const AT_ONCE: usize = 16;
 const FEW_PLACES: usize = 1024;
 /// What a pass reserves for the tiles that are on their way from all its tables.
 const ARRIVING_BYTES: u64 = 8 << 20;
+/// The most for a shard in a stripe. Its keepers have a pass for every member, and more would only
+/// queue at the disks and links until the suppliers seemed slow.
+const ARRIVING_IN_STRIPE: u64 = 2 << 20;
 /// What an open brick counts as, which bounds the files that waiting passes hold, and the most that
 /// those of one gather do.
 const OPEN_BYTES: [u64; 2] = [128 << 10, 32 << 20];
@@ -110,8 +113,9 @@ impl Tables {
 
     /// Opens all that a pass over the brick `taker` will read of its tables.
     pub async fn supply(&self, mut pass: Pass, taker: BrickId, account: &Account) -> Result<Pass> {
-        let arriving =
-            (ARRIVING_BYTES / pass.table_reads().count().max(1) as u64).max(STRETCH_BYTES);
+        let is_in_stripe = self.context.stripes.of(self.plan.layout().shard_of(taker)).is_some();
+        let all = if is_in_stripe { ARRIVING_IN_STRIPE } else { ARRIVING_BYTES };
+        let arriving = (all / pass.table_reads().count().max(1) as u64).max(STRETCH_BYTES);
         let source = |(array, reads): (Stored, &TableReads)| {
             let (is_repeated, reads) = (self.repeated.contains(&array), reads.clone());
             async move {
@@ -128,7 +132,11 @@ impl Tables {
                 let (bricks, arriving) =
                     (opening.try_collect().await?, if is_repeated { 0 } else { arriving });
                 let sequence = self.search(move || Sequence::new(bricks, &reads, arriving));
-                Result::<_>::Ok((array, sequence.await))
+                let sequence = sequence.await;
+                Result::<_>::Ok((
+                    array,
+                    if is_in_stripe { sequence.within_its_room() } else { sequence },
+                ))
             }
         };
         let sources = Vec::from_iter(pass.table_reads().map(source));
