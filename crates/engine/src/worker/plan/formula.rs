@@ -75,14 +75,6 @@ impl FormulaPlan {
         self.depths[operator]
     }
 
-    /// Whether its only exchange is of halos that are one cell wide.
-    pub fn exchanges_only_rims(&self) -> bool {
-        let mut all =
-            self.formula.operators.iter().filter(|it| it.exchanges()).map(|it| &it.action);
-        matches!((all.next(), all.next()), (Some(Action::Stencil(stencil)), None)
-            if stencil.reaches.iter().all(|reach| reach.before.max(reach.after) <= 1))
-    }
-
     /// How long to wait for an operator's summary, if each exchange below it may take `for_one` too.
     pub fn max_wait(&self, operator: usize, for_one: Duration) -> Duration {
         for_one * (1 + self.depths[operator] as u32)
