@@ -82,7 +82,7 @@ Rows marked * are from before [the window was narrowed](#what-went-wrong). A sam
 The aim on `flash` with 24 nodes is 1.3 times a cumsum, and **it is missed.** Halos are 0.55 to 0.6 sources there, for which the links need about as long as the cumsum takes. The rest is of two kinds.
 
 Nodes that are called slow lose their rims' votes and their shards to others, which borrow whole bricks over the slow links. And all of a node's bricks ask for halos at once, so few have their fourth before half of all have come, and the disk waits.
-Turns at asking were built against the second, in the commit "Ask for halos of one cell in the order of the bricks", and removed. The first hid their effect. All of these runs were before slow nodes were told from stalled ones.
+Turns at asking were built against the second, in 8bdbde8e, and removed. The first hid their effect. All of these runs were before slow nodes were told from stalled ones.
 
 | `flash`, at 40 MB/s | A cumsum's seconds | A smoothing's, and sources sent | With turns |
 |---|---|---|---|
