@@ -148,7 +148,7 @@ async fn arguments_at_their_limits() {
         smooth(limits::PASSES),
         json!([{"op": "bfill", "dim": "lat", "limit": u64::MAX}]),
         json!([{"op": "cumsum", "dim": "lon", "reverse": true}, last, cumsum()[0]]),
-        json!(vec![&cumsum()[0]; limits::STEPS]),
+        json!(vec![&cumsum()[0]; 256]),
     ];
     join_all(requests.iter().map(|steps| lab.compute(&sea, steps, "out"))).await;
 }
