@@ -32,7 +32,10 @@ impl Subtree {
 
 /// For each group of a reduction, the leaves that have members of it, in ascending order.
 #[derive(Debug)]
-pub struct GroupLeaves(Vec<SmallVec<[u64; 2]>>);
+pub struct GroupLeaves {
+    leaves: Vec<SmallVec<[u64; 2]>>,
+    are_in_order: bool,
+}
 
 impl GroupLeaves {
     /// None unless the operator reduces by groups.
@@ -48,7 +51,12 @@ impl GroupLeaves {
                 all[group as usize].push(leaf);
             }
         }
-        Some(Self(all))
+        Some(Self { leaves: all, are_in_order: groups.is_sorted() })
+    }
+
+    /// Whether each group is one run of cells, after the group before it.
+    pub fn are_in_order(&self) -> bool {
+        self.are_in_order
     }
 }
 
@@ -89,7 +97,7 @@ impl<'a> Column<'a> {
     /// Leaves the subtrees that have no member of these groups out of [`children`](Self::children).
     /// They add nothing to a total, and visiting them would cost each group the whole column.
     pub fn for_groups(self, leaves: &'a GroupLeaves, groups: Range<u32>) -> Self {
-        Self { wanted: Some(&leaves.0[groups.start as usize..groups.end as usize]), ..self }
+        Self { wanted: Some(&leaves.leaves[groups.start as usize..groups.end as usize]), ..self }
     }
 
     fn is_wanted(&self, subtree: Subtree) -> bool {

@@ -22,10 +22,16 @@ pub struct Tree {
 pub enum Portion {
     /// All, as in any scan.
     All,
-    /// Only its key, as a [`Partial::proof`].
-    Hash,
+    /// Only its key, as a [`Partial::proof`]. With a run of groups, only if it has members of those.
+    Hash { groups: Option<(u32, u32)> },
     /// A run of its lanes, and a run of a reduction's groups.
     Lanes { lanes: (usize, usize), groups: (u32, u32) },
+}
+
+impl Portion {
+    pub fn is_hash(self) -> bool {
+        matches!(self, Self::Hash { .. })
+    }
 }
 
 /// A value in a tree.

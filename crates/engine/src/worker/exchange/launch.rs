@@ -103,7 +103,8 @@ impl Exchange {
                 }
                 (Action::Reduce(_), _) => {
                     let reduction = ReduceOperator::new(self, operator);
-                    Input::Results(reduction.results(brick, &cells).await?)
+                    let wanted = if plan.is_by_periods(operator) { &demand.cells } else { &cells };
+                    Input::Results(reduction.results(brick, wanted).await?)
                 }
                 _ => unreachable!("making its key checked what the operator was supplied with"),
             };

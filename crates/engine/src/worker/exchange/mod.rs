@@ -191,7 +191,7 @@ impl Exchange {
                 Supplied::Stored(sources.find(&*sources.manifest(*array, brick)?, brick).await?)
             }
             Action::Gather(gather) => {
-                Supplied::Deferred(self.tables.hash(operator, gather, cells).await?)
+                Supplied::Deferred(self.tables.hashes(operator, gather, cells).await?)
             }
             Action::Map(_)
             | Action::Chain(_)
@@ -212,7 +212,7 @@ impl Exchange {
                 )
             }
             Action::Reduce(_) => {
-                Supplied::Deferred(ReduceOperator::new(self, operator).column_hash(brick).await?)
+                Supplied::Deferred(ReduceOperator::new(self, operator).hashes(brick, cells).await?)
             }
         })
     }

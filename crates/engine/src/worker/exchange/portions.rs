@@ -56,7 +56,9 @@ pub fn in_flight(
 pub fn ranges(portion: Portion) -> Result<(Range<usize>, Range<u32>)> {
     match portion {
         Portion::Lanes { lanes, groups } => Ok((lanes.0..lanes.1, groups.0..groups.1)),
-        Portion::All | Portion::Hash => Err(error!(Internal, "only lanes have totals and results")),
+        Portion::All | Portion::Hash { .. } => {
+            Err(error!(Internal, "only lanes have totals and results"))
+        }
     }
 }
 

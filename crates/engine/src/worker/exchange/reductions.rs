@@ -54,11 +54,21 @@ impl<'a> ReduceOperator<'a> {
         ColumnTree::new(self.exchange, Tree { operator: self.operator, column, portion })
     }
 
-    /// A hash of all that a column's results depend on. It costs no reading.
-    pub async fn column_hash(&self, brick: BrickId) -> Result<Digest> {
-        let tree = self.tree(brick, Portion::Hash)?;
-        let root = terms::total(tree.column(), tree.column().root());
-        Ok(Digest::of_value(&tree.ask(root, Asker::Inputs).await?.proof))
+    /// Hashes of all that the results in some cells of a brick depend on, which cost no reading. Each
+    /// slab of periods has its own, so an append changes only the last. Otherwise there is one.
+    pub async fn hashes(&self, brick: BrickId, cells: &Region) -> Result<Vec<Digest>> {
+        let hash = |groups: Option<(u32, u32)>| async move {
+            let tree = self.tree(brick, Portion::Hash { groups })?;
+            let root = terms::total(tree.column(), tree.column().root());
+            Ok(Digest::of_value(&tree.ask(root, Asker::Inputs).await?.proof))
+        };
+        let (plan, origin) = (&self.exchange.plan, self.origin());
+        let slabs = plan.slab_times(cells).into_iter();
+        let groups = slabs.map(|it| Some(((it.start - origin) as u32, (it.end - origin) as u32)));
+        match plan.is_by_periods(self.operator) {
+            true => try_join_all(groups.map(hash)).await,
+            false => Ok(vec![hash(None).await?]),
+        }
     }
 
     /// The results that lie in some cells of a brick, in boxes.
@@ -119,7 +129,7 @@ impl<'a> ReduceOperator<'a> {
         let Exchange { context, plan, totals, .. } = &**exchange;
         let room = exchange.reserve_summary(operator, brick, role).await;
         let cells = plan.cells_read(operator, brick)?;
-        let halos = if portion == Portion::Hash { HaloFetch::Later } else { HaloFetch::Now };
+        let halos = if portion.is_hash() { HaloFetch::Later } else { HaloFetch::Now };
         let inputs = exchange.summary_inputs(operator, brick, halos).await?;
 
         let along = &cells.0[self.reduce.axis];
@@ -129,7 +139,7 @@ impl<'a> ReduceOperator<'a> {
         let input_key = keys.reduce(|a, b| Digest::of_value(&(a, b))).expect("it has an input");
         let key = plan.cache_key(operator, "total", &cells, &(input_key, groups));
         let rounds = seed.as_ref().map_or(0, |seed| seed.rounds);
-        if portion == Portion::Hash {
+        if portion.is_hash() {
             let proof = seed.map_or(0, |seed| seed.proof).wrapping_add(key.number());
             return Ok(Partial { proof, rounds, ..Partial::of(Vec::new()) });
         }

@@ -13,11 +13,14 @@ use std::{
 
 use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
 use halocline_core::{
-    Action, BrickId, Choice, Digest, Gather, Index, Operator, Region, Result, Stored, Table, error,
+    Action, BrickId, Choice, Digest, Gather, Index, Operator, Peer, Region, Result, Stored, Table,
+    error,
 };
 use halocline_pass::{Input, Pass, TableReads};
 use halocline_platform::Account;
-use tokio::sync::Semaphore;
+use halocline_store::Manifest;
+use parking_lot::Mutex;
+use tokio::sync::{OnceCell, Semaphore};
 
 use super::answers::Answers;
 use crate::{
@@ -46,8 +49,12 @@ pub struct Tables {
     answers: Answers,
     has_long_lists: bool,
     repeated: Arc<BTreeSet<Stored>>,
+    manifests: Arc<Mutex<Manifests>>,
     opening_turns: Arc<Semaphore>,
 }
+
+/// By their hashes.
+type Manifests = BTreeMap<Digest, Arc<OnceCell<Arc<Manifest>>>>;
 
 impl Tables {
     pub fn new(context: Arc<Context>, plan: Arc<FormulaPlan>, answers: Answers) -> Self {
@@ -64,7 +71,15 @@ impl Tables {
         let repeated = Arc::new(operators.iter().filter_map(|it| repeats(&plan, it)).collect());
         let workers = context.local.workers();
         let opening_turns = Arc::new(Semaphore::new(workers.cores() + workers.disks()));
-        Self { has_long_lists, repeated, opening_turns, context, plan, answers }
+        Self {
+            has_long_lists,
+            repeated,
+            manifests: Arc::default(),
+            opening_turns,
+            context,
+            plan,
+            answers,
+        }
     }
 
     /// Whether a pass of few tiles finds in no time which of the tables' tiles it takes.
@@ -79,10 +94,73 @@ impl Tables {
         if self.has_long_lists { self.context.compute_for_exchange(work).await } else { work() }
     }
 
-    /// See [`FormulaPlan::table_hash`].
-    pub async fn hash(&self, operator: usize, gather: &Gather, cells: &Region) -> Result<Digest> {
-        let (plan, gather, cells) = (self.plan.clone(), gather.clone(), cells.clone());
-        self.search(move || plan.table_hash(operator, &gather, &cells)).await
+    /// Hashes that stand for what some of a gather's cells take of its table: one for each slab, if it
+    /// follows time. They rest only on the bricks that are taken, so other changes to the table keep them.
+    pub async fn hashes(
+        &self,
+        operator: usize,
+        gather: &Gather,
+        cells: &Region,
+    ) -> Result<Vec<Digest>> {
+        let (plan, own, cells) = (self.plan.clone(), gather.clone(), cells.clone());
+        let finding = self.search(move || {
+            let time = plan.time_axis();
+            let slabs = match own.axes().any(|axis| axis == Some(time)) {
+                true => {
+                    plan.slab_times(&cells).into_iter().map(|it| cells.with(time, it)).collect()
+                }
+                false => vec![cells],
+            };
+            slabs
+                .iter()
+                .map(|slab| what_is_taken(&plan, operator, &own, slab))
+                .collect::<Result<Vec<_>>>()
+        });
+        let (slabs, mut hashes) = (finding.await?, BTreeMap::new());
+        if let Table::Stored(array) = gather.table {
+            let (table, account) =
+                (self.plan.table(array)?, self.context.resources.exchange_account());
+            let mut shards = BTreeMap::<_, BTreeSet<_>>::new();
+            for &brick in slabs.iter().flat_map(|(_, bricks)| bricks) {
+                shards.entry(table.layout.shard_of(brick)).or_default().insert(brick);
+            }
+            let find = |(shard, bricks): (u32, BTreeSet<BrickId>)| async move {
+                let manifest = self.manifest(table, shard, account).await?;
+                let hash = |brick| Ok((brick, manifest.entry(brick)?.hash));
+                bricks.into_iter().map(hash).collect::<Result<Vec<_>>>()
+            };
+            hashes.extend(
+                stream::iter(shards).map(find).buffer_unordered(AT_ONCE).try_concat().await?,
+            );
+        }
+        let hash = |(places, bricks): (Digest, Vec<BrickId>)| {
+            Digest::of_value(&(places, Vec::from_iter(bricks.iter().map(|it| hashes[it]))))
+        };
+        Ok(slabs.into_iter().map(hash).collect())
+    }
+
+    /// A table's shard, and its replicas in the order in which to ask them.
+    fn source(
+        &self,
+        Kept { cells, located, .. }: &Kept,
+        shard: u32,
+        account: &Account,
+    ) -> (Source, Vec<Peer>) {
+        let local = &self.context.local;
+        let replicas = local.replicas(&located.placement, shard);
+        let replicas = replicas.choose(Choice::turn(local.platform.host.random()));
+        let source = Source::new(local, cells.shard(shard), &replicas, account);
+        (source.striped(located.stripe_of(shard).is_some()), replicas)
+    }
+
+    /// That of one of a table's shards, which is read or fetched once.
+    async fn manifest(&self, table: &Kept, shard: u32, account: &Account) -> Result<Arc<Manifest>> {
+        let unmade = || error!(Unavailable, "an earlier stage could not make shard {shard}");
+        let &hash = table.located.manifests.get(&shard).ok_or_else(unmade)?;
+        let known = self.manifests.lock().entry(hash).or_default().clone();
+        let read =
+            || async { self.source(table, shard, account).0.manifest(hash).await.map(Arc::new) };
+        known.get_or_try_init(read).await.cloned()
     }
 
     /// What a pass holds, before it starts, for some of a gather's cells, which have this size.
@@ -157,38 +235,59 @@ impl Tables {
     /// Opens one of a table's bricks. If this node lacks it, any tiles that are to be `held` come too.
     async fn open(
         &self,
-        Kept { cells, layout, located, .. }: &Kept,
+        table: &Kept,
         brick: BrickId,
         held: Option<Vec<Vec<u64>>>,
         taker: BrickId,
         account: &Account,
     ) -> Result<OpenBrick> {
         let (Context { local, sources, .. }, shard) =
-            (&*self.context, cells.shard(layout.shard_of(brick)));
-        let unmade = || error!(Unavailable, "an earlier stage could not make brick {brick}");
-        let &manifest = located.manifests.get(&shard.index).ok_or_else(unmade)?;
-        let replicas = local.replicas(&located.placement, shard.index);
-        let replicas = replicas.choose(Choice::turn(local.platform.host.random()));
-        let alone = Source::new(local, shard, &replicas, account)
-            .striped(located.stripe_of(shard.index).is_some());
+            (&*self.context, table.layout.shard_of(brick));
+        let entry = self.manifest(table, shard, account).await?.entry(brick)?;
+        let (alone, replicas) = self.source(table, shard, account);
         let voters = self.context.takers(taker).map(|it| it.placed_alike(&replicas));
         let shared = alone.clone().shared_with(voters);
         let source =
             if held.is_some() { alone } else { shared.clone().among(sources.bricks_a_node) };
         if replicas.contains(local.me())
-            && let Some(own) = self.open_here(&source, Named::InManifest { manifest, brick }).await
+            && let Some(own) = self.open_here(&source, Named::Entry(entry)).await
         {
             return Ok(own);
         }
         let mut held = held.unwrap_or_default();
         held.sort_unstable();
-        let name = Digest::of_value(&(shard, brick, &held));
+        let name = Digest::of_value(&(table.cells, brick, &held));
         let fetching = async move {
-            let open = shared.open(shared.manifest(manifest).await?.entry(brick)?).await?;
+            let open = shared.open(entry).await?;
             let numbers = held.iter().map(|it| open.contents().number(it) as u64).collect();
             Ok(open.load(numbers).await)
         };
         Ok(source.open_pinned(self.answers.table_tiles(name, fetching.boxed()).await?))
+    }
+}
+
+/// A hash of the places that some of a gather's cells take, with any constants there, and the stored
+/// bricks that have those places.
+fn what_is_taken(
+    plan: &FormulaPlan,
+    operator: usize,
+    gather: &Gather,
+    cells: &Region,
+) -> Result<(Digest, Vec<BrickId>)> {
+    let places = (gather.project(cells), gather.lookups(cells));
+    match &gather.table {
+        Table::Constant(region, all) => {
+            let constants =
+                halocline_pass::cut(region, all, &places.0, plan.operator(operator).dtype);
+            Ok((Digest::of_value(&(places, Digest::of(&constants))), Vec::new()))
+        }
+        Table::Stored(array) => {
+            let (layout, taken) = (&plan.table(*array)?.layout, gather.taken(cells));
+            let is_taken = |&brick: &BrickId| {
+                layout.clip(brick, &taken.bounds).is_some_and(|part| taken.meets(&part))
+            };
+            Ok((Digest::of_value(&places), layout.bricks(&taken.bounds).filter(is_taken).collect()))
+        }
     }
 }
 

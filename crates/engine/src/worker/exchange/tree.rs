@@ -326,7 +326,7 @@ impl<'a> ColumnTree<'a> {
     async fn make_checked(&self, term: Term, role: Role) -> Result<Partial> {
         let making = self.make_inner(term, role);
         // This portion gives only a cache key, and a wrong key can only hide earlier work.
-        if self.tree.portion == Portion::Hash {
+        if self.tree.portion.is_hash() {
             return making.await;
         }
         self.check(term, role, making).await
@@ -347,7 +347,7 @@ impl<'a> ColumnTree<'a> {
             let last = self.column.last_brick(later);
             self.reduction().is_none() && plan.confirmed_column(operator, last).is_some()
         };
-        if later.level < LEAST_LEAVES.ilog2() || self.tree.portion == Portion::Hash || is_paced() {
+        if later.level < LEAST_LEAVES.ilog2() || self.tree.portion.is_hash() || is_paced() {
             return Ok(false);
         }
         // As many nodes hold each total as vote on its sum with its sibling.

@@ -55,19 +55,18 @@ impl BrickFingerprints {
             let slab = cells.with(plan.time_axis(), times.clone());
             plan.stage().cache_key(&slab, &("output slab", root.within(times)))
         };
-        slab_times(inputs, &cells).iter().map(key).collect()
+        plan.slab_times(&cells).iter().map(key).collect()
     }
 
     fn of_computed(&mut self, inputs: &BrickInputs, operator: usize) -> Result<Fingerprints> {
         let (plan, Part { cells, key, supplied }) = (&inputs.plan, inputs.part(operator));
         let (this, time, spans) =
-            (plan.operator(operator), plan.time_axis(), slab_times(inputs, cells));
+            (plan.operator(operator), plan.time_axis(), plan.slab_times(cells));
         let slabs = spans.iter().map(|times| cells.with(time, times.clone()));
         let hashes: Vec<_> = match (&this.action, supplied) {
-            (Action::Gather(gather), _) if gather.axes().any(|axis| axis == Some(time)) => {
-                slabs.map(|slab| plan.table_hash(operator, gather, &slab)).collect::<Result<_>>()?
+            (_, Supplied::Deferred(hashes)) => {
+                hashes.iter().copied().cycle().take(spans.len()).collect()
             }
-            (Action::Gather(_), Supplied::Deferred(table)) => vec![*table; spans.len()],
             (Action::Map(_) | Action::Chain(_) | Action::Run(_), _) => {
                 spans.iter().map(|times| self.hash_inputs(this, times)).collect()
             }
@@ -81,7 +80,7 @@ impl BrickFingerprints {
             (Action::Stencil(stencil), Supplied::Halos(halos)) => {
                 slabs.map(|slab| self.around(this, stencil, halos, &slab, time)).collect()
             }
-            // Any change to a reduction's column may change any of its results.
+            // Any change to a brick of lines or blocks may change any of its results.
             _ => vec![*key; spans.len()],
         };
         assert_eq!(hashes.len(), spans.len());
@@ -167,12 +166,6 @@ impl BrickFingerprints {
         let reached = spans.into_iter().flat_map(|times| all().flat_map(|it| it.within(times)));
         stencil.hash_with(&window, &reached.collect::<Vec<_>>())
     }
-}
-
-/// The times of each slab of some cells of a brick.
-fn slab_times(inputs: &BrickInputs, cells: &Region) -> Vec<Range<u64>> {
-    let (time, tiling) = (inputs.plan.time_axis(), inputs.plan.layout().tiling(cells));
-    tiling.positions().0[time].clone().map(|slab| tiling.span(time, slab)).collect()
 }
 
 /// The fingerprints of some cells of a stored brick.

@@ -40,9 +40,9 @@ pub enum Supplied {
     Stored(StoredBrick),
     Carry(Carry),
     Halos(Vec<Halo>),
-    /// A hash that stands for a table's cells or a reduction's results. They are fetched only if
-    /// the brick has to be computed.
-    Deferred(Digest),
+    /// Hashes that stand for a table's cells or a reduction's results: one for each slab, or one for
+    /// all. Those are fetched only if the brick has to be computed.
+    Deferred(Vec<Digest>),
 }
 
 /// All that a scan met before a brick.
@@ -132,7 +132,9 @@ impl BrickInputs {
         let Operator { action, inputs, domain, .. } = self.plan.operator(operator);
         let supplied = match (action, supplied) {
             (Action::Read(_), Supplied::Stored(brick)) => brick.entry.hash,
-            (Action::Gather(_) | Action::Reduce(_), Supplied::Deferred(hash)) => *hash,
+            (Action::Gather(_) | Action::Reduce(_), Supplied::Deferred(hashes)) => {
+                Digest::of_value(hashes)
+            }
             (
                 Action::Map(_)
                 | Action::Chain(_)

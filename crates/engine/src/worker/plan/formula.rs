@@ -1,10 +1,10 @@
 //! The plan of a stage that computes a formula: each operator's cells, columns and keys.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use halocline_core::{
-    Action, BrickId, Column, Digest, Error, Formula, Gather, GroupLeaves, Layout, Operator, Region,
-    Result, Stored, Table, ensure, error,
+    Action, BrickId, Column, Digest, Error, Formula, GroupLeaves, Layout, Operator, Region, Result,
+    Stored, ensure, error,
 };
 use serde::Serialize;
 
@@ -113,9 +113,11 @@ impl FormulaPlan {
     pub fn column_of(&self, tree: Tree) -> Result<Column<'_>> {
         let column = self.column(tree.operator, tree.column)?;
         Ok(match (&self.group_leaves[tree.operator], tree.portion) {
-            (Some(leaves), Portion::Lanes { groups: (start, end), .. }) => {
-                column.for_groups(leaves, start..end)
-            }
+            (
+                Some(leaves),
+                Portion::Lanes { groups: (start, end), .. }
+                | Portion::Hash { groups: Some((start, end)) },
+            ) => column.for_groups(leaves, start..end),
             _ => column,
         })
     }
@@ -159,21 +161,16 @@ impl FormulaPlan {
         self.tables.get(&stored).ok_or_else(|| error!(Internal, "the assignment lacks {stored:?}"))
     }
 
-    /// A hash that stands for what some of a gather's cells take of its table.
-    pub fn table_hash(&self, operator: usize, gather: &Gather, cells: &Region) -> Result<Digest> {
-        let taken = gather.project(cells);
-        let table = match &gather.table {
-            Table::Constant(region, all) => {
-                Digest::of(&halocline_pass::cut(region, all, &taken, self.operator(operator).dtype))
-            }
-            Table::Stored(stored) => {
-                let Kept { layout, located, .. } = self.table(*stored)?;
-                let manifests =
-                    layout.shards(&taken).into_iter().map(|it| located.manifests.get(&it));
-                Digest::of_value(&manifests.collect::<Vec<_>>())
-            }
-        };
-        Ok(Digest::of_value(&(taken, gather.lookups(cells), table)))
+    /// The times of each slab of some cells of a brick.
+    pub fn slab_times(&self, cells: &Region) -> Vec<Range<u64>> {
+        let (time, tiling) = (self.time_axis(), self.layout().tiling(cells));
+        tiling.positions().0[time].clone().map(|slab| tiling.span(time, slab)).collect()
+    }
+
+    /// Whether an operator reduces along time by groups that follow each other.
+    pub fn is_by_periods(&self, operator: usize) -> bool {
+        matches!(&self.operator(operator).action, Action::Reduce(it) if it.axis == self.time_axis())
+            && self.group_leaves[operator].as_ref().is_some_and(GroupLeaves::are_in_order)
     }
 }
 
