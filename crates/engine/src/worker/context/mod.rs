@@ -16,6 +16,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use halocline_core::{BrickId, Choice, Counter, Peer, Placement, Result, ensure};
 use halocline_platform::{Priority, Stopwatch};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 pub use self::{
@@ -56,6 +57,7 @@ pub struct Context {
     /// Its [`Spec`], as it was sent.
     pub sent_spec: Bytes,
     trust_checks_within: Duration,
+    started: Instant,
     /// The bytes that it goes through on the average node, and the bricks that it makes there.
     bytes: u64,
     bricks: u64,
@@ -95,6 +97,7 @@ impl Context {
                 .trust_checks_within
                 .unwrap_or(local.settings.trust_checks_within),
             backlog: Backlog::new(&local, resources::summaries_at_once(&local)),
+            started: Instant::now(),
             resources,
             progress: RunProgress::new(stopwatch, local.platform.disk_meter.clone()),
             stop: CancellationToken::new(),
@@ -156,12 +159,13 @@ impl Context {
 
     /// Reads all of an earlier brick from the disk, before the run shares any of it. A receipt says
     /// that a copy is sound, and rot that nobody has noticed shows only when the tiles are read.
-    /// It passes over the files whose last check the run has been told to trust.
+    /// It passes over the files whose last check the run has been told to trust, and those that were
+    /// written or checked since it started, which are as fresh as its own.
     pub async fn check(&self, StoredBrick { shard, entry }: StoredBrick) -> Result<()> {
         let _turn = self.resources.output_turn().await;
         let account = self.resources.output_account();
-        let checking =
-            self.local.check_stale_files(shard, entry, self.trust_checks_within, account);
+        let trusted = self.trust_checks_within.max(self.started.elapsed());
+        let checking = self.local.check_stale_files(shard, entry, trusted, account);
         let (brick, bytes) = checking.await?;
         account.add(Counter::BytesChecked, bytes);
         ensure!(!brick.is_damaged(), Unavailable, "a replica's copy is damaged");
