@@ -135,3 +135,14 @@ def test_a_formula_of_1500_steps_is_one_stage(client: halocline.Client) -> None:
     assert len(plan.explain().stages) == 1
     with pytest.raises(halocline.JobFailed, match="does not fit int8"):
         plan.astype("int8").compute()
+
+
+def test_a_curvilinear_grid_of_a_tenth_of_a_degree(client: halocline.Client) -> None:
+    y, x = np.ogrid[-80:90:1800j, 0:360:3600j]
+    coords = {"lat": (("y", "x"), y + np.sin(x)), "lon": (("y", "x"), x + np.cos(y))}
+    days = xr.DataArray(np.ones((2, 1800, 3600), "i1"), coords, ["time", "y", "x"])
+    days = days.assign_coords(time=[0, 1])
+    client.put(name := fresh(), days[:1])
+    stored = client.put(name, days[1:], append_dim="time")
+    box = {"y": slice(900, 903), "x": slice(5, 9)}
+    xr.testing.assert_equal(stored.isel(box).sum("time").compute(), days.isel(box).sum("time"))

@@ -17,6 +17,8 @@ use crate::{
 };
 
 /// Room for the largest labels, in base64.
+pub const UPLOAD_JSON: u64 = limits::ARRAY_LABEL_BYTES as u64 * 3 / 2;
+/// Room for the longest lists of files or of parts.
 pub const LARGE_JSON: u64 = limits::LABEL_BYTES as u64 * 3 / 2;
 
 /// Proves that the caller is the administrator.

@@ -159,7 +159,7 @@ impl Labels {
             ensure!(fits, Invalid, "coordinate {name:?} must have {cells} values");
         }
         let bytes = postcard::to_stdvec(self)?;
-        let most = limits::LABEL_BYTES;
+        let most = limits::ARRAY_LABEL_BYTES;
         ensure!(
             bytes.len() <= most,
             Invalid,

@@ -8,7 +8,9 @@ pub const AXIS_CELLS: u64 = 1 << 40;
 pub const ARRAY_BYTES: u64 = 1 << 50;
 /// Bytes of an array's, a dimension's or a user's name.
 pub const NAME_BYTES: usize = 200;
-/// Bytes of an array's coordinates and attributes.
+/// Bytes of an array's coordinates and attributes: room for latitudes and longitudes at a twelfth of a degree.
+pub const ARRAY_LABEL_BYTES: usize = 256 << 20;
+/// Bytes of those that an import reads, or that one node sends another.
 pub const LABEL_BYTES: usize = 64 << 20;
 /// Coordinates of an array.
 pub const COORDS: usize = 1024;

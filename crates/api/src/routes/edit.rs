@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use halocline_catalog::Version;
 use halocline_core::{
-    Attrs, Coord, Digest, ErrorKind, Key, Keys, Labels, Region, Result, Schema, Step, check_name,
-    dataset, ensure, error, limits,
+    Attrs, Coord, CoordValues, Digest, ErrorKind, Key, Keys, Labels, Region, Result, Schema, Step,
+    check_name, dataset, ensure, error, limits,
 };
 use halocline_engine::{Edit, Work};
 use halocline_formats::{
@@ -18,6 +18,7 @@ use crate::{
     Api, blocking,
     model::{Origin, Where},
     present,
+    room::FREE_BYTES,
 };
 
 /// Where a request puts its cells, and what it says of them.
@@ -122,8 +123,18 @@ pub async fn aim(
         Some(Where::Indices(given)) => given,
         _ => BTreeMap::new(),
     };
-    let addition =
-        Addition { sent, sent_labels, append_dim, indices, variable, assume_same, key, mappings };
+    let (sent_labels, as_stored) = without_stored(api, &base, sent_labels).await?;
+    let addition = Addition {
+        sent,
+        sent_labels,
+        as_stored,
+        append_dim,
+        indices,
+        variable,
+        assume_same,
+        key,
+        mappings,
+    };
     let task = Task::Edit { base: Pin::of(&base), addition: Box::new(addition.clone()) };
     let Fitted { schema, labels, written } =
         resting_on(api, &[Pin::of(&base)], task.confirm(api, addition.fit(api, base.clone())))
@@ -131,6 +142,38 @@ pub async fn aim(
     let ranges = (&written.minus(&schema.region.start())).into();
     let origin = Origin::Edit { version: base.number, ranges };
     Ok((origin, Work::Edit(Box::new(Edit { op, base, written, schema, labels }))))
+}
+
+/// New cells' labels, without the values of a large grid that the array has already, and the places
+/// of those coordinates among the new labels and among the array's. Witnesses are sent all the rest.
+async fn without_stored(
+    api: &Api,
+    base: &Version,
+    mut labels: Labels,
+) -> Result<(Labels, Vec<[usize; 2]>)> {
+    if labels.memory_bytes() <= FREE_BYTES {
+        return Ok((labels, Vec::new()));
+    }
+    let stored = resting_on(api, &[Pin::of(base)], api.catalog().labels(&base.labels)).await?;
+    blocking(move || {
+        let mut places = Vec::new();
+        for (nth, coord) in labels.coords.iter_mut().enumerate() {
+            let is_same = |own: &Coord| own.name == coord.name && own.values == coord.values;
+            if let Some(own) = stored.coords.iter().position(is_same) {
+                coord.values = CoordValues::Text(Vec::new());
+                places.push([nth, own]);
+            }
+        }
+        let most = limits::LABEL_BYTES;
+        ensure!(
+            postcard::experimental::serialized_size(&labels)? <= most,
+            Invalid,
+            "the new cells' own coordinates are past the limit of {} MiB; write fewer at a time",
+            most >> 20
+        );
+        Ok((labels, places))
+    })
+    .await
 }
 
 /// The grid mappings of the dataset that lists an array, if one does.
@@ -181,6 +224,8 @@ async fn with_key(schema: Schema, mut labels: Labels, key: Key) -> Result<Labels
 pub struct Addition {
     sent: Schema,
     sent_labels: Labels,
+    /// See [`without_stored`].
+    as_stored: Vec<[usize; 2]>,
     append_dim: Option<String>,
     /// The sides of a region that were given. The rest are found by their coordinates.
     indices: BTreeMap<String, [u64; 2]>,
@@ -205,6 +250,7 @@ impl Addition {
         let Self {
             sent,
             mut sent_labels,
+            as_stored,
             append_dim,
             indices,
             variable,
@@ -214,6 +260,9 @@ impl Addition {
         } = self;
         let stored = api.catalog().labels(&base.labels).await?;
         blocking(move || {
+            for [sent, own] in as_stored {
+                sent_labels.coords[sent].values = stored.coords[own].values.clone();
+            }
             let mut own = present::labels(&base, &stored)?;
             let records = &records(&base, &stored)?;
             let recorded = records.get(Labels::SOURCE_VARIABLE).and_then(|it| it.as_str());

@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     Api, blocking, body,
-    extract::{LARGE_JSON, Path, Payload, Query, Verbatim},
+    extract::{LARGE_JSON, Path, Payload, Query, UPLOAD_JSON, Verbatim},
     failure::Reply,
     model::{FinishUpload, Job, NewUpload, Origin, Part, PartReceipt, Upload},
     node_url, present,
@@ -33,7 +33,7 @@ use crate::{
 pub async fn create_upload(
     State(api): State<Api>,
     Extension(user): Extension<User>,
-    Verbatim { value: upload, json, room: _room }: Verbatim<NewUpload, LARGE_JSON>,
+    Verbatim { value: upload, json, room: _room }: Verbatim<NewUpload, UPLOAD_JSON>,
 ) -> Reply<Json<Upload>> {
     let (body, upload) = blocking(move || (hash_as_json(&upload), upload)).await;
     let NewUpload {

@@ -220,7 +220,7 @@ impl Described {
 }
 
 fn check_bytes(bytes: u64) -> Result<()> {
-    let most = limits::LABEL_BYTES as u64;
+    let most = limits::ARRAY_LABEL_BYTES as u64;
     ensure!(bytes <= most, Invalid, "the coordinates would pass the limit of {} MiB", most >> 20);
     Ok(())
 }
