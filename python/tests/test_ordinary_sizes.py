@@ -146,3 +146,13 @@ def test_a_curvilinear_grid_of_a_tenth_of_a_degree(client: halocline.Client) -> 
     stored = client.put(name, days[1:], append_dim="time")
     box = {"y": slice(900, 903), "x": slice(5, 9)}
     xr.testing.assert_equal(stored.isel(box).sum("time").compute(), days.isel(box).sum("time"))
+
+
+@pytest.mark.parametrize(("dtype", "q", "method"), [("f4", 0.5, "linear"), ("f8", 0.3, "higher")])
+def test_a_quantile_of_more_cells_than_a_line_may_have(
+    client: halocline.Client, dtype: str, q: float, method: Any
+) -> None:
+    cells = (noise(3600, 4700) - 0.4).astype(dtype)
+    cells[:9, 0] = [np.inf, -np.inf, 0.0, -0.0, 1e-42, -1e38, 1e38, 0.1, 0.1]
+    found = client.put(fresh(), xr.DataArray(cells, dims=["y", "x"])).quantile(q, method=method)
+    assert found.compute() == np.nanquantile(cells.astype(float), q, method=method)

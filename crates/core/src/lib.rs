@@ -65,7 +65,7 @@ pub use labels::{Attrs, Coord, CoordValues, Labels, drop_ranges};
 pub use layout::{Cut, Layout, TILE_CELLS, Tiling};
 pub use lines::{Binning, Closed, LineKind, Lines, Pools, QuantileMethod};
 pub use lists::Lists;
-pub use map::{Function, Link, Map, Scalar};
+pub use map::{Digit, Function, Link, Map, Scalar};
 pub use packing::Packing;
 pub use pieces::in_pieces;
 pub use placement::Placement;

@@ -74,6 +74,25 @@ pub enum Function {
     },
     /// An int64 or a uint64 as a float64. It fails if that would round it.
     Unrounded,
+    /// Given a value and a float that is no greater, a digit of how many floats lie between them. It is
+    /// missing unless all higher digits are 0. Of float64 only.
+    Digit(Digit),
+    /// Given a float and a count, the float that lies so many of these digits above it. Of float64 only.
+    AddDigits(Digit),
+}
+
+/// A digit of a float's place among all floats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digit {
+    /// The bits below it.
+    pub shift: u8,
+    /// Whether only the values of float32 count.
+    pub is_narrow: bool,
+}
+
+impl Digit {
+    /// Its width.
+    pub const BITS: u8 = 16;
 }
 
 impl Map {

@@ -103,6 +103,11 @@ pub(super) fn find_runs(keys: &[Binning], lines: &[&[f64]], found: &mut Vec<Run>
 fn find(binning: &Binning, key: f64) -> Option<usize> {
     let (edges, closed) = match binning {
         Binning::Edges(edges, closed) => (edges, closed),
+        // Regions and digits are mostly numbered from 0.
+        Binning::Labels(labels) if labels.get(key as usize) == Some(&key) => {
+            return Some(key as usize);
+        }
+        Binning::Labels(_) if key.is_nan() => return None,
         Binning::Labels(labels) => {
             let place = labels.partition_point(|&label| label < key);
             return (labels.get(place) == Some(&key)).then_some(place);

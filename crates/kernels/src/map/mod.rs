@@ -6,6 +6,7 @@
 mod arithmetic;
 mod cast;
 mod chain;
+mod digits;
 mod estimated;
 mod named;
 mod power;
@@ -78,6 +79,8 @@ fn apply(function: Function, input: DType, block: Block) -> Result<(), usize> {
         (Function::Cast(to), _) => return cast::cast(input, to, block),
         (Function::Unrounded, _) => return cast::unrounded(input, block),
         (Function::Named { name, .. }, _) => named::apply(&name, input, block),
+        (Function::Digit(digit), _) => digits::find(digit, block),
+        (Function::AddDigits(digit), _) => digits::add(digit, block),
         (_, DType::Float32) => arithmetic::float32(function, block),
         (_, DType::Float64) => arithmetic::float64(function, block),
         (Function::Invert, DType::Bool) => block.unary(|a: u8| a ^ 1),

@@ -59,7 +59,7 @@ impl Lowering<'_> {
         self.step(value, &Step::DropAttrs {})
     }
 
-    fn operand(&mut self, value: Value) -> Operand {
+    pub(super) fn operand(&mut self, value: Value) -> Operand {
         self.results.push(Some(value));
         Operand::Step { step: self.results.len() - 1 }
     }

@@ -229,6 +229,10 @@ impl Lowering<'_> {
             lengths.fold(window, u64::saturating_mul),
             value.schema.region.len(along[along.len() - 1]),
         );
+        let labels = index("quantile", DType::Float64, float_bytes(q.iter().copied()));
+        if groups.is_none() && cells > limits::LINE_CELLS {
+            return self.quantiles_by_digits(value, &along, (q, method), labels);
+        }
         let before = if center { window / 2 } else { window - 1 };
         let after = window - 1 - before;
         let mut pools =
@@ -244,7 +248,6 @@ impl Lowering<'_> {
             Some(_) => pools = None,
             None => check_line(cells)?,
         }
-        let labels = index("quantile", DType::Float64, float_bytes(q.iter().copied()));
         let kind = LineKind::Quantiles { q: q.clone(), method, pools };
         self.by_pool(value, (along, groups, runs), (labels, q.len()), kind)
     }

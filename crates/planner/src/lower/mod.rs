@@ -14,6 +14,7 @@ mod joined;
 mod lines;
 mod named;
 mod recur;
+mod ranks;
 mod reductions;
 mod regrid;
 mod relabel;

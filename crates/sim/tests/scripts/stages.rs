@@ -84,3 +84,21 @@ fn a_new_coordinator_does_not_read_a_finished_stage_again() {
         cluster.boot(lost);
     });
 }
+
+#[test]
+fn a_new_coordinator_finds_the_lists_that_a_record_leaves_out() {
+    let cluster = Cluster::new(Setup { dead_after: 600 * SECOND, ..Setup::new(0) });
+    play(&cluster, async |client, source| {
+        let set_disk_time = |time| cluster.machines.iter().for_each(|it| it.set_disk_time(time));
+        set_disk_time(SECOND);
+        let times = Vec::from_iter((0..600).map(|nth| nth * nth % 61));
+        let steps = json!([{"op": "take", "indices": {"time": times}}]);
+        let job = client.derive_from(&source, &[], &steps, "b").await.unwrap();
+        assert!(!job.submission.lists.is_empty());
+        let lost = coordinator(&cluster, &job);
+        cluster.machines[lost].crash();
+        set_disk_time(Duration::ZERO);
+        assert_eq!(committed(client, job).await.1.fence, 2);
+        cluster.boot(lost);
+    });
+}
