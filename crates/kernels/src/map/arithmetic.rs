@@ -41,7 +41,15 @@ macro_rules! floats {
                 Interpolate { widest } => {
                     block.of_five(move |cells| interpolate::<$F>(cells, f64::from_bits(widest)))
                 }
-                And | Or | Xor | Invert | Cast(_) | Unrounded | Named { .. } => {
+                And
+                | Or
+                | Xor
+                | Invert
+                | Cast(_)
+                | Unrounded
+                | Digit(_)
+                | AddDigits(_)
+                | Named { .. } => {
                     unreachable!("{function:?} of floats")
                 }
             }
