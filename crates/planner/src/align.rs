@@ -1,4 +1,4 @@
-//! Shaping the bricks of a stage that makes few cells of many, so that it fetches few tiles twice.
+//! Shaping the bricks of a stage that moves cells, so that it fetches few tiles twice.
 //!
 //! A tile that lies on the edge between two bricks is fetched for both. So bricks should be long on
 //! the axes where their edges cut through tiles, and may be short on the others.
@@ -11,6 +11,8 @@ use crate::graph::{Graph, Id};
 
 /// A stage that takes this many cells for each that it makes is not shaped for the sake of its output.
 const SHRINKS: u64 = 4;
+/// Any other keeps the shape that suits its output, as far as it then fetches each tile at most so often.
+const USUAL_FETCHES: f64 = 2.0;
 /// An axis is judged by its first bricks, or its first cells.
 const JUDGED: [u64; 2] = [32, 1 << 16];
 /// A change is made if it leaves no more than this part of the fetching.
@@ -30,18 +32,19 @@ impl Graph {
     /// blocks of an operator's cells, with these lengths.
     pub fn align_grid(&mut self, top: Id, windows: &[u64], results: &Region) {
         let Some((grid, takers)) = self.grids[top].zip(self.takers(top, windows)) else { return };
-        if takers.gathers[0].project(takers.cells).cells() / SHRINKS < results.cells() {
-            return;
-        }
+        let shrinks = takers.gathers[0].project(takers.cells).cells() / SHRINKS >= results.cells();
         let old = self.layout(grid);
         let mut cuts = old.cuts.clone();
         let judged = results.0.iter().zip(&cuts).zip(windows).map(|((all, cut), window)| {
             all.start..all.end.min(all.start + (JUDGED[1] / window).min(JUDGED[0] * cut.brick))
         });
         let judged = Region::from_iter(judged);
-        while let Some(changes) = takers.best_trade(&cuts, &judged) {
+        while (shrinks || takers.fetches(&cuts, &judged) > USUAL_FETCHES)
+            && let Some(changes) = takers.best_trade(&cuts, &judged)
+        {
             changes.into_iter().for_each(|(axis, cut)| cuts[axis] = cut);
         }
+        regrow_tiles(&mut cuts, results, tile_cells(&old.cuts, results));
         self.sites[grid].layout = Layout::of_cuts(cuts, results, old.time_axis, old.shard_count());
     }
 
@@ -76,7 +79,32 @@ impl Graph {
     }
 }
 
+fn tile_cells(cuts: &[Cut], results: &Region) -> u64 {
+    cuts.iter().zip(results.shape()).map(|(cut, len)| cut.tile.min(len)).product()
+}
+
+/// Doubles tiles that shorter bricks have cut down, last axis first, while they have at most these cells.
+fn regrow_tiles(cuts: &mut [Cut], results: &Region, most: u64) {
+    for axis in (0..cuts.len()).rev() {
+        while cuts[axis].tile < cuts[axis].brick.min(results.len(axis))
+            && 2 * tile_cells(cuts, results) <= most
+        {
+            cuts[axis].tile = cuts[axis].brick.min(2 * cuts[axis].tile);
+        }
+    }
+}
+
 impl Takers<'_> {
+    /// How often a tile is fetched, on average.
+    fn fetches(&self, cuts: &[Cut], judged: &Region) -> f64 {
+        let along = |(axis, &cut): (usize, &Cut)| {
+            let all = judged.0[axis].end;
+            let once = self.fetched(axis, Cut { chunk: all, brick: all, ..cut }, judged)?;
+            Some(self.fetched(axis, cut, judged)? as f64 / once as f64)
+        };
+        cuts.iter().enumerate().filter_map(along).product()
+    }
+
     /// An axis on which to halve bricks and one on which to double them, with their new cuts.
     fn best_trade(&self, cuts: &[Cut], judged: &Region) -> Option<[(usize, Cut); 2]> {
         let (mut shorter, mut longer) = (Vec::new(), Vec::new());
