@@ -140,6 +140,17 @@ impl Pass {
         self.unfinished.is_some() || self.is_paused
     }
 
+    /// Has its first stored tiles brought, though it is not yet to start.
+    pub fn begin(&mut self, context: &mut Context) {
+        // No read has stopped, so there is nothing to wait for or to go wrong.
+        self.tables.values_mut().for_each(|table| drop(table.poll_ready(context)));
+        for maker in self.makers.values_mut() {
+            if let TileMaker::Read(source) = maker {
+                source.begin();
+            }
+        }
+    }
+
     /// Waits for any stored tile that [`advance`](Self::advance) has found not to be at hand.
     pub fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<()>> {
         self.is_paused = false;

@@ -38,6 +38,9 @@ pub trait TileSource: Send {
     /// Announces the order in which tiles will be read, so that a disk or a peer can keep ahead of the pass.
     fn read_ahead(&mut self, _positions: &mut dyn Iterator<Item = Vec<u64>>) {}
 
+    /// Asks for the first tiles that were announced, before any is read. It needs the async runtime.
+    fn begin(&mut self) {}
+
     /// The packings in which the tile that was last read is stored.
     fn packings(&self) -> Vec<Packing> {
         Vec::new()

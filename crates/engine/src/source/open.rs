@@ -278,6 +278,13 @@ impl TileSource for OpenBrick {
         Poll::Ready(Ok(()))
     }
 
+    fn begin(&mut self) {
+        if let Some(window) = &mut self.window {
+            self.has_begun = true;
+            window.fill();
+        }
+    }
+
     fn memory_bytes(&self) -> u64 {
         let arrived = self.arrived.values().map(|it| it.len() as u64);
         self.window.as_ref().map_or(0, Window::memory_bytes) + arrived.sum::<u64>()

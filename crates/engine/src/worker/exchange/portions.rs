@@ -30,6 +30,9 @@ const PORTION_TILES: u64 = 4;
 /// A portion that is cut smaller for the sake of a chain still takes this many cells of each brick.
 const LEAST_CHAINED_CELLS: u64 = 1 << 18;
 
+/// The passes of one portion whose tiles are on their way, so that no brick starts with a wait.
+pub const PASSES_AT_ONCE: usize = 3;
+
 /// A brick asks for this many portions at once, or fewer if their totals would pass these bytes.
 const PORTIONS_AT_ONCE: u64 = 8;
 const TOTALS_BYTES: u64 = 32 << 20;
@@ -185,6 +188,7 @@ impl Adding {
 
     /// See [`Pass::poll_ready`].
     pub fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<()>> {
+        self.passes.iter_mut().take(PASSES_AT_ONCE).skip(1).for_each(|pass| pass.begin(context));
         self.passes.front_mut().map_or(Poll::Ready(Ok(())), |pass| pass.poll_ready(context))
     }
 

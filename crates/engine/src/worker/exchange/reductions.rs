@@ -226,7 +226,9 @@ impl<'a> ReduceOperator<'a> {
             }
         }
         // One turn serves all the passes, so that the sums stay in the cache.
-        let bytes = adding.passes().map(pass_bytes).max().unwrap_or(0) + adding.tally_bytes();
+        let at_once = adding.passes().count().min(portions::PASSES_AT_ONCE) as u64;
+        let bytes =
+            at_once * adding.passes().map(pass_bytes).max().unwrap_or(0) + adding.tally_bytes();
         let (ready, advance) = (Adding::poll_ready, Adding::advance);
         let _turn = owed.turn().await;
         let added = summarise_now(context, first, bytes, adding, ready, advance).await?;
