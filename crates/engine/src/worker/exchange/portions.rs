@@ -27,9 +27,6 @@ const COLUMN_CELLS: u64 = 1 << 20;
 /// for each portion that it has members of.
 const PORTION_TILES: u64 = 4;
 
-/// A portion that is cut smaller for the sake of a chain still takes this many cells of each brick.
-const LEAST_CHAINED_CELLS: u64 = 1 << 18;
-
 /// The passes of one portion whose tiles are on their way, so that no brick starts with a wait.
 pub const PASSES_AT_ONCE: usize = 3;
 
@@ -90,10 +87,7 @@ pub fn divide(
     let is_product = matches!(plan.formula().input_of(operator).action, Action::Product(_));
     let most_results = if is_product { Product::RESULTS } else { PORTION_CELLS };
     let lanes_each = (most_results / (cross_section * groups_each)).max(1) as usize;
-    let least_lanes = LEAST_CHAINED_CELLS.div_ceil(cross_section * layout.cuts[axis].brick);
-    let chained = lanes.len().div_ceil(chains_a_column(layout, &this.reads(), axis));
-    let (lanes_each, origin) =
-        (lanes_each.min(chained.max(least_lanes as usize)), this.domain.0[axis].start);
+    let origin = this.domain.0[axis].start;
     let mut portions = Vec::new();
     for first in (0..lanes.len()).step_by(lanes_each) {
         let last = lanes.len().min(first + lanes_each);
@@ -105,15 +99,6 @@ pub fn divide(
         }
     }
     portions
-}
-
-/// How many portions a column needs if all nodes are to have work. The pieces of a chunk are added in a
-/// chain, so one portion keeps only one piece's nodes busy. Several follow each other down the chain.
-fn chains_a_column(layout: &Layout, reads: &Region, axis: usize) -> usize {
-    let bricks = layout.positions(reads);
-    let pieces = layout.cuts[axis].pieces().min(bricks.len(axis));
-    let wanted = (2 * u64::from(layout.shard_count()) * pieces).div_ceil(bricks.cells());
-    if pieces > 1 { wanted.min(PORTIONS_AT_ONCE) as usize } else { 1 }
 }
 
 /// A portion's total in the making, over bricks that follow each other along the axis.
