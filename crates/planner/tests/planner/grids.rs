@@ -1,6 +1,6 @@
 //! Stages with layouts of their own take little at a time, however large their sources are.
 
-use halocline_core::{Action, DType, Gather, Stored, TILE_CELLS, Table};
+use halocline_core::{Action, DType, Gather, Layout, Operator, Region, Stored, TILE_CELLS, Table};
 use halocline_planner::Source;
 use serde_json::{Value, json};
 
@@ -143,4 +143,47 @@ fn only_the_totals_of_a_transposed_array_move() {
     assert!(is_in_place(json!(["time"])));
     // These would be added in another order.
     assert!(!is_in_place(json!(["lat", "lon"])));
+}
+
+/// How often the last stage fetches each tile of its table, on average.
+fn fetches_of_last(sources: &[Source], step: &Value) -> f64 {
+    let formulas = planned(sources, &json!([step])).unwrap().formulas;
+    let (last, first) = (formulas.last().unwrap(), &formulas.last().unwrap().operators[0]);
+    let Action::Gather(gather @ Gather { table: Table::Stored(table), .. }) = &first.action else {
+        panic!("{step} does not move its cells")
+    };
+    let table = match *table {
+        Stored::Source(_) => &sources[0].layout,
+        Stored::Stage(stage) => formulas[stage].layout.as_deref().unwrap(),
+    };
+    let tiles = |cells: &Region| -> u64 {
+        let taken = gather.project(cells);
+        let part = |brick| table.tiling(&table.clip(brick, &taken).unwrap()).positions().cells();
+        table.bricks(&taken).map(part).sum()
+    };
+    let (own, root) = (last.layout.as_deref().unwrap(), last.root());
+    let of_brick = |brick| {
+        let wanted = own.clip(brick, &root.wanted).unwrap();
+        tiles(&Operator { wanted, ..root.clone() }.reads())
+    };
+    own.bricks(&root.wanted).map(of_brick).sum::<u64>() as f64 / tiles(&first.wanted) as f64
+}
+
+#[test]
+fn a_stage_that_moves_cells_fetches_few_tiles_twice() {
+    let daily = |shape: [u64; 3], brick_bytes| {
+        let mut sst = array(
+            "sst",
+            DType::Float32,
+            &[("time", shape[0]), ("lat", shape[1]), ("lon", shape[2])],
+        );
+        sst.schema.chunks = vec![1, shape[1], shape[2]];
+        [Source { layout: Layout::choose(&sst.schema, brick_bytes, 48), ..sst }]
+    };
+    let coarsen = json!({"op": "coarsen", "windows": {"lat": 10, "lon": 10}, "fold": "mean"});
+    let fetches = fetches_of_last(&daily([64, 1800, 3600], 16 << 20), &coarsen);
+    assert!(fetches < 1.2, "{fetches}");
+    let threshold = json!({"op": "quantile", "q": [0.9], "by": "time.dayofyear", "window": 11});
+    let fetches = fetches_of_last(&daily([7305, 180, 320], 4 << 20), &threshold);
+    assert!(fetches <= 2.0, "{fetches}");
 }
