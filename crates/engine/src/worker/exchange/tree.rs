@@ -211,7 +211,9 @@ impl<'a> ColumnTree<'a> {
         let context = &self.exchange.context;
         let takes_passes =
             |it: ReduceOperator| matches!(term, Term::Brick(_)) || it.has_large_totals();
-        match self.tree.portion != Portion::Hash && self.reduction().is_some_and(takes_passes) {
+        match !matches!(self.tree.portion, Portion::Hash { .. })
+            && self.reduction().is_some_and(takes_passes)
+        {
             true => &context.backlog.peers,
             false => &context.local.peers,
         }
