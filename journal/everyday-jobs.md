@@ -15,6 +15,8 @@ Each is one run on a busy machine, so the bytes are firmer than the times. Bytes
 | | Heat-wave threshold | 13.0 → 11.0 | 6.1 → 4.2 | 6.9 → 8.5 | 89 → 74 |
 
 Other changes to reading and scheduling came between the two builds. The quantile's plan did not change, so its gain is probably theirs.
+The second build had the pipelined chain described below. It lacked 98346281, which reshapes a moving stage, and 87749cb6, which fetches ahead for a column. Neither has been timed,
+so the first thing to do is to run these jobs again. Identical jobs (f919972d) have not been measured either.
 
 ## Tables
 
