@@ -91,6 +91,27 @@ Repair read 1.78 copies of the output and wrote 0.24, against 0.53 of each for c
 The fatal sets were counted by asking `node can-stop` about every pair and every three nodes of a new cluster with one array. No pair was fatal.
 With parity, any three nodes of one group of twelve are. [Repair and growth add more](parity.md).
 
+## Small jobs on one region
+
+Sixty users ran eight small cumsums a second on one region of an output with parity, on the rig at 20 MB/s. The median took 3.1 s, against 0.35 with copies, since a few holders read each tile three times and sent it twice for every job.
+Sharing the reading would have left the links as full. A shard's two borrowers are always the same nodes, so each now keeps the tiles that small jobs have borrowed (`source/lent.rs`), in a 32nd of its memory.
+
+In one run of a debug build, the median was then **134 ms with parity and 238 with copies,** and the slowest 1% took 351 and 752. The rig has no page cache, which is why copies lose there. Regions that are not in demand cost what they did.
+
+## Against Dask, on one machine
+
+A quiet machine had 32 cores and one disk. Twelve nodes with default settings imported Dask's `wide` store, and both sides began with it in the page cache. Dask had lz4, eight workers of four threads, and a `sync`. These are seconds at 746b2c96, without link-time optimisation.
+
+| | cumsum | ffill | cummax | smooth |
+|---|---|---|---|---|
+| Dask, before and after | 2.04 1.98, 2.24 2.30 | 1.99 1.96, 2.25 2.07 | 2.11 2.04, 1.99 2.09 | 2.58 1.61, 1.57 1.68 |
+| Twelve nodes | 1.22 1.13 1.12 | 1.22 1.25 1.27 | 0.78 0.78 0.81 | 1.45 1.44 1.48 |
+| Their choice | Parity | Parity | Copies | Parity |
+| **Times faster** | **1.9** | **1.6** | **2.6** | **1.1** |
+| Eight nodes, with parity forced | 1.01 1.03 1.04 | 1.31 1.19 1.16 | 0.82 0.80 0.80 | 1.31 1.34 1.34 |
+
+Keepers read their own copies, so 0.34 to 0.43 of the input was sent. Five nodes cannot have parity. The running maximum took 0.8 s however it was protected, and 0.37 on five nodes in an earlier sitting. That was not traced.
+
 ## Room
 
 A quota is charged a third of what a version takes on all disks. A job that asks for parity reserves half as much for its last stage. One with `auto` reserves room for copies, since

@@ -38,7 +38,7 @@ pub use tiles::*;
 use tokio::{sync::Notify, time::sleep};
 
 use crate::{
-    source::{Cache, Crowds},
+    source::{Cache, Crowds, LentTiles},
     timeouts,
 };
 
@@ -56,6 +56,7 @@ pub struct Services {
     pub memory: Memory,
     pub stretches: Cache,
     pub crowds: Crowds,
+    pub lent_tiles: LentTiles,
     pub row_heads: RowHeads,
     /// What the last run to measure them found.
     pub were_disks_fast: Arc<AtomicBool>,
@@ -89,6 +90,7 @@ impl LocalNode {
             memory: Memory::new(settings.memory_bytes),
             stretches: Cache::new(settings.memory_bytes),
             crowds: Crowds::default(),
+            lent_tiles: LentTiles::new(settings.memory_bytes),
             row_heads: RowHeads::default(),
             were_disks_fast: Arc::default(),
             deadlines: <_>::default(),

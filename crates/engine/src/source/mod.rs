@@ -9,6 +9,7 @@
 //! waits for no other node. So a taker may hold any turn and any other memory while it waits.
 
 mod crowds;
+mod lent;
 mod open;
 mod places;
 mod rebuild;
@@ -26,6 +27,7 @@ use tokio::time::timeout;
 use self::rebuild::Rebuilder;
 pub use self::{
     crowds::Crowds,
+    lent::LentTiles,
     open::{OpenBrick, Sequence},
     places::Places,
     run::{Run, run_length},

@@ -155,7 +155,8 @@ impl OpenBrick {
         let pinned = || self.pinned.as_ref()?.tiles.get(&number).cloned();
         self.last_sent = self.arrived.remove(&number).or_else(pinned);
         let sent = self.last_sent.as_ref().map(|it| self.contents.decode(position, it, cells));
-        if let Some(Ok(region)) = sent {
+        if let (Some(Ok(region)), Some(tile)) = (sent, &self.last_sent) {
+            self.source.note_lent(self.entry, number, tile);
             return Poll::Ready(Ok(region));
         }
         // If a tile that arrived was wrong, this finds out whether it is this node's copy that is damaged.
@@ -255,7 +256,12 @@ impl TileSource for OpenBrick {
         if let Some(own) = self.own.as_mut().filter(|_| is_tile_by_tile) {
             return own.read_ahead(lacking);
         }
-        let all = self.run(lacking.map(|it| contents.number(&it) as u64).collect());
+        let mut numbers = Vec::from_iter(lacking.map(|it| contents.number(&it) as u64));
+        let lent =
+            numbers.iter().filter_map(|&it| Some((it, self.source.lent_tile(self.entry, it)?)));
+        self.arrived.extend(lent);
+        numbers.retain(|it| !self.arrived.contains_key(it));
+        let all = self.run(numbers);
         let own = self.extents.clone();
         self.window = Some(Window::new(&self.source, self.entry, &all, own, self.is_cold));
     }

@@ -64,6 +64,20 @@ fn a_mean_reads_it_once() {
     });
 }
 
+#[test]
+fn small_jobs_on_one_region_borrow_it_once() {
+    play(&cluster(Sharing::WhenUseful), async |client, _| {
+        let (source, _) = striped_source(client).await;
+        let mut borrowed = Vec::new();
+        for op in ["mean", "max"] {
+            let steps = json!([{"op": op, "dims": ["y"]}]);
+            let job = client.derive(&source, &steps, "c").await.unwrap();
+            borrowed.push(committed(client, job).await.1.stats.counts["bytes_read"]);
+        }
+        assert!(borrowed[1] < borrowed[0] / 2, "{borrowed:?}");
+    });
+}
+
 /// Each cell goes to two keepers. The array is large enough for its cells to outweigh the calls.
 #[test]
 fn its_holders_relay_it_twice_and_no_more() {
