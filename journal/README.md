@@ -108,6 +108,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Sick machines](slow-nodes.md) | A node's disk and cores are compared with its peers' |
 | [One scheduler](scheduler.md) | Work goes to the node that would finish it soonest, and the late node does it last |
 | [Sick machines beside stripes](sick-stripes.md) | Losers are stopped, slow nodes get trials, and links are judged |
+| [Restarts during a job with parity](restarts-in-stripes.md) | A long stage waits for a node, and a keeper goes on from its rows |
 | [Queues on the links](link-queues.md) | Receivers narrow their windows while small jobs are about |
 | [The queue](queue.md), [relative priority](relative-priority.md) | Jobs wait for room, and go ahead of far larger ones |
 | [Trusted checks](trusted-checks.md) | An option shares recently checked tiles unread |

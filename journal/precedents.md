@@ -50,6 +50,9 @@ These are the jobs' own counts in MB, which varied by at most 0.2 between nights
 
 So with parity a night costs the rows of the last bricks along time, and with copies only their last tiles. Either way the rerun reads all that it shares, which was 161 MB against 379 for the cumsum.
 
+**Folding only the changed slabs was designed, and not built.** The sums of the kept tiles could be copied from the earlier row, which would end the sending. But a row's attestation hashes its members' signatures for both parities, over all their tiles,
+and is part of the row's hash. A keeper could find only its own parity's from the old sums. Any other attestation would differ from the one that repair finds when it folds the row again. So a row must first store both signatures, which is 8 kB and a new format.
+
 **Heirs.** An append with a node down leaves the source in temporary replica sets. The rerun then copied 12 striped shards to their heirs, which was 28 MB of an output of 101, and the commit used none of them.
 A shard in a stripe now has no heirs.
 

@@ -82,6 +82,8 @@ pub const REPLY_SENDING: Duration = millis(500);
 pub const REPORT_HOLD: Duration = millis(300);
 /// How often a coordinator looks for nodes to take the shards that are short of receipts.
 pub const STAFFING_PERIOD: Duration = millis(100);
+/// How long a node may take to restart. A long stage's stripes wait this long for one, and a little more.
+pub const RESTART: Duration = seconds(5);
 /// A task that has failed is tried again after this long.
 pub const TASK_RETRY: Duration = seconds(1);
 /// Once nothing but retries has happened for this long, an attempt starts no more, and ends with the last.

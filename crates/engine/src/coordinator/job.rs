@@ -36,6 +36,9 @@ use crate::{
     wire::{Policy, Progress, RunId},
 };
 
+/// What a job spends of its [budget](halocline_catalog::Attempts) for that.
+const ONE_LOST_COORDINATOR: u32 = 3;
+
 /// What the node that took a request has in hand, and a successor would not.
 pub struct InitialState {
     /// Where the first source is, if that was asked while the job was being recorded.
@@ -215,8 +218,15 @@ impl JobDriver {
     /// How keepers are to be fed, if the output is to be striped. Only a job's very first try at it
     /// is, since its workers keep the stripes that they were first told of.
     fn wants_stripes(&self) -> Option<Feed> {
-        let is_first = (self.job.fence, &self.stripes, &self.failure) == (1, &None, &None);
-        self.choice.as_ref()?.feed().filter(|_| is_first)
+        let is_first = self.stripes.is_none() && self.failure.is_none();
+        self.choice.as_ref()?.feed().filter(|_| is_first && self.may_have_stripes())
+    }
+
+    /// A job that keeps losing its coordinators, and makes no progress, is in such trouble that
+    /// stripes would only dissolve.
+    fn may_have_stripes(&self) -> bool {
+        let Job { fence, attempts, scrutiny, .. } = &self.job;
+        scrutiny.attempt == 0 && (*fence <= 2 || attempts.spent <= ONE_LOST_COORDINATOR)
     }
 
     /// Whether a try that makes only copies is to ask an earlier job's keepers for their votes.
@@ -225,10 +235,9 @@ impl JobDriver {
         self.job.precedent.is_some() && (self.job.scrutiny.attempt, &self.failure) == (0, &None)
     }
 
-    /// Has the job's second coordinator go on with the stripes that the workers are making. A job that
-    /// needs a third is in such trouble that they would only dissolve.
+    /// Has a later coordinator go on with the stripes that the workers are making, if they have begun.
     async fn resume_stripes(&mut self, run: RunId, setup: &mut StageSetup) {
-        let is_same_run = (self.job.fence, run.attempt, run.variant) == (2, 0, 0);
+        let is_same_run = self.job.fence > 1 && run.variant == 0 && self.may_have_stripes();
         if !is_same_run || !self.job.submission.may_be_striped() {
             return;
         }

@@ -92,6 +92,11 @@ impl Roll {
         self.entries.get_mut(&node).expect("the node is on the roll")
     }
 
+    /// Whether the job had another coordinator before this one.
+    pub fn has_taken_over(&self) -> bool {
+        self.last_task.0 > 1
+    }
+
     pub fn next_task_number(&mut self) -> TaskNumber {
         self.last_task.1 += 1;
         self.last_task

@@ -14,6 +14,7 @@ use halocline_store::{
     parity::{Attestation, Folder, Imprint, StoredForm},
 };
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use super::{Form, LocalNode, PollReady, Producer};
 
@@ -29,6 +30,7 @@ struct Shared {
 }
 
 /// A row that is whole and synced.
+#[derive(Serialize, Deserialize)]
 pub struct WrittenRow {
     pub entry: Entry,
     pub size: Size,

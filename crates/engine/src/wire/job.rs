@@ -340,6 +340,8 @@ pub struct Outlook {
     pub lost: LostShards,
     /// Whether any substitute has been named, which will need the links.
     pub has_substitutes: bool,
+    /// How long a stripe waits for one of its nodes to restart, once the stage's length can be told.
+    pub patience: Option<Duration>,
 }
 
 /// What came of one assignment.

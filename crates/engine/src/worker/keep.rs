@@ -3,7 +3,8 @@
 //! Rows are opened in one order, and each member goes through them at its own pace. Its holder and
 //! the other keeper take its bricks in that order too, so the three can share one reading.
 //!
-//! A row is reused whole or not at all. Its index has all that a vote on its members needs.
+//! A row is reused whole or not at all. Its index has all that a vote on its members needs. After a
+//! restart, the rows that were finished are taken up from the run's logbook.
 
 use std::collections::BTreeMap;
 
@@ -44,6 +45,8 @@ struct Keeper<'a> {
     identifying: Semaphore,
     parity: Parity,
     shard: ShardId,
+    /// The hash of the stripe.
+    stripe: Digest,
     /// By data place. See [`StripePlan::bricks_at_once`].
     lanes: Vec<Semaphore>,
 }
@@ -76,12 +79,20 @@ pub async fn keep(
         identifying: Semaphore::new(*lanes),
         parity: Parity::BOTH[which],
         shard,
+        stripe: Digest::of_value(stripe),
         lanes: bricks.iter().map(|_| Semaphore::new(plan.bricks_at_once())).collect(),
     };
     let (mut rows, mut members) = (Manifest::default(), vec![Findings::default(); bricks.len()]);
     let (mut stored_bytes, mut shared_bytes, mut attestation) = (0, 0, Attestation::default());
-    let making = stream::iter(rows_in_order(|brick| stripe.row_of(brick), &bricks));
-    let mut made = making.map(|row| keeper.make(row)).buffered(lanes + ROWS_AHEAD).boxed();
+    let (mut taken_up, mut unmade) = (Vec::new(), Vec::new());
+    for row in rows_in_order(|brick| stripe.row_of(brick), &bricks) {
+        match keeper.take_up(row.0).await {
+            Some(made) => taken_up.push(Ok(made)),
+            None => unmade.push(row),
+        }
+    }
+    let making = stream::iter(unmade).map(|row| keeper.make(row)).buffered(lanes + ROWS_AHEAD);
+    let mut made = stream::iter(taken_up).chain(making).boxed();
     while let Some((row, bricks)) = made.try_next().await? {
         rows.0.insert(row.entry.key.brick, row.entry);
         stored_bytes += row.size.stored;
@@ -95,11 +106,12 @@ pub async fn keep(
             origin.add_to(&mut member.reuse, entry.key.brick);
         }
     }
+    keeper.reuse.logbook.check(shard).await?;
     local.store.seal(shard, &rows, resources.output_account()).await?;
     for (&index, member) in stripe.members.iter().zip(&mut members) {
         context.progress.note_reuse(index, std::mem::take(&mut member.reuse));
     }
-    let (stripe, parity) = (Digest::of_value(stripe), rows.hash());
+    let (stripe, parity) = (keeper.stripe, rows.hash());
     let report = |Findings { manifest, balance, imprint, .. }| {
         let folded = Folded {
             stripe,
@@ -132,15 +144,32 @@ fn rows_in_order(row_of: impl Fn(BrickId) -> BrickId, members: &[Vec<BrickId>]) 
 
 impl Keeper<'_> {
     async fn make(&self, row: RowPlan) -> Result<MadeRow> {
-        match self.link(&row).await? {
-            Some(linked) => Ok(linked),
-            None => self.write(row).await,
-        }
+        let made = match self.link(&row).await? {
+            Some(linked) => linked,
+            None => self.write(row).await?,
+        };
+        self.reuse.logbook.note(self.shard, made.0.entry, &(self.stripe, &made));
+        Ok(made)
+    }
+
+    /// A row that this node finished before it restarted.
+    async fn take_up(&self, number: BrickId) -> Option<MadeRow> {
+        let found = self.reuse.logbook.take_up::<(Digest, MadeRow)>(self.shard, number).await;
+        let (_, made) = found.filter(|(stripe, _)| *stripe == self.stripe)?;
+        made.1.iter().for_each(|(_, member)| self.count(member.entry.key.brick));
+        Some(made)
+    }
+
+    fn count(&self, brick: BrickId) {
+        let Context { plan, progress, work, .. } = self.context;
+        progress.note_finished(plan.layout().shard_of(brick), brick, Phase::Done);
+        work.finish(brick);
+        progress.note_folded();
     }
 
     /// Links an earlier row whose members all have the keys that they would get now.
     async fn link(&self, (number, bricks): &RowPlan) -> Result<Option<MadeRow>> {
-        let Context { local, plan, resources, progress, .. } = self.context;
+        let Context { local, plan, resources, .. } = self.context;
         let turn = self.identifying.acquire().await;
         let in_lineage = |brick| plan.brick_key(brick, Digest::default());
         let mut keys =
@@ -167,24 +196,20 @@ impl Keeper<'_> {
                 (term.complete(&member.contents.total_hashes), member.imprint());
             let linked = Made::new(member.entry(), Size::linked(0), Origin::Linked);
             made.push((place, Made { balance, imprint, ..linked }));
-            progress.note_finished(plan.layout().shard_of(key.brick), key.brick, Phase::Done);
-            self.context.work.finish(key.brick);
-            progress.note_folded();
+            self.count(key.brick);
         }
         Ok(Some((row, made)))
     }
 
     async fn write(&self, (number, bricks): RowPlan) -> Result<MadeRow> {
-        let Context { local, plan, resources, progress, .. } = self.context;
+        let Context { local, plan, resources, .. } = self.context;
         let tiling = |brick| plan.layout().tiling(&plan.cells_of(brick));
         let tilings = Vec::from_iter(bricks.iter().map(|brick| brick.map(tiling)));
         let folder = Folder::new(self.parity, plan.stage().dtype, &tilings);
         let fold = |row: Row, place: usize, brick| async move {
             let _lane = self.lanes[place].acquire().await;
             let made = self.maker.fold(brick, &row, place).await?;
-            progress.note_finished(plan.layout().shard_of(brick), brick, Phase::Done);
-            self.context.work.finish(brick);
-            progress.note_folded();
+            self.count(brick);
             Result::<_>::Ok((place, made))
         };
         let feed = |row: Row| {

@@ -126,8 +126,10 @@ impl Run {
     }
 
     pub fn take_outlook(&self, outlook: &Outlook) {
-        let Outlook { slow, stalled, late, unkept, still_for, lost, has_substitutes } = outlook;
+        let Outlook { slow, stalled, late, unkept, still_for, lost, has_substitutes, patience } =
+            outlook;
         self.context.supply.note_substitutes(*has_substitutes);
+        patience.inspect(|&it| self.context.stripes.set_patience(it));
         self.maker.exchange().iter().for_each(|exchange| exchange.note_lost(lost));
         unkept
             .iter()

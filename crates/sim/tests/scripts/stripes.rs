@@ -2,6 +2,7 @@
 
 mod damage;
 mod losses;
+mod restarts;
 mod sources;
 
 use std::sync::{

@@ -13,8 +13,10 @@
 //! | [`containment`] | Whether it may go to a node that lacks its source |
 //! | [`losers`] | Whom to stop once others have done the work |
 //! | [`stripes`] | Whether it has parity in place of further holders |
+//! | [`absences`] | Whether a stripe waits for a node that has stopped |
 //! | [`headway`] | Whether the stage is getting anywhere, and when the attempt ends |
 
+mod absences;
 mod backlogs;
 mod containment;
 mod forecast;
@@ -41,7 +43,9 @@ use halocline_catalog::{Custody, Member};
 use halocline_core::{BrickId, Error, ErrorKind, NodeId, Peer, error};
 use tokio::time::Instant;
 
-use self::{backlogs::Backlogs, forecast::Forecast, headway::Headway, speeds::Speeds};
+use self::{
+    absences::Absences, backlogs::Backlogs, forecast::Forecast, headway::Headway, speeds::Speeds,
+};
 pub use self::{
     headway::{Patience, Prospect, Stuck},
     receipts::Finished,
@@ -146,6 +150,7 @@ pub struct Tally<'a> {
     pub own_refusers: BTreeSet<NodeId>,
     /// The inputs that are lost, and since when some have been.
     losses: Option<(Losses, Instant)>,
+    absences: Absences,
     headway: Headway,
     pub speeds: Speeds,
     backlogs: Backlogs,
@@ -186,6 +191,7 @@ impl<'a> Tally<'a> {
             refusers: Ballot::new(copies.min(QUORUM)),
             own_refusers: BTreeSet::new(),
             losses: None,
+            absences: Absences::default(),
             headway: Headway::new(patience, now),
             speeds: Speeds::new(now),
             backlogs: Backlogs::default(),
@@ -303,6 +309,7 @@ impl<'a> Tally<'a> {
         let has_new_verdict = verdict != self.roll.verdict(node);
         self.headway.note(node, report, has_restarted, now);
         self.backlogs.note(node, report.backlog);
+        self.absences.note(node, report);
         self.credit(node, report);
         self.speeds.note(node, report, self.forecast.longest_gap(), now);
         let mut refusal = None;
@@ -409,6 +416,7 @@ impl<'a> Tally<'a> {
             self.open.extend(self.shards.keys());
         }
         (self.members, self.now) = (members, now);
+        self.note_absences();
         self.speeds.judge(now);
         self.backlogs.judge(now - self.started);
         self.make_forecast();
@@ -447,7 +455,7 @@ impl<'a> Tally<'a> {
     /// What the workers are told. A lost node is not slow, and may be quick once it returns.
     pub fn outlook(&self) -> Outlook {
         let mut slow = self.speeds.slow();
-        slow.retain(|&node| !self.roll.verdict(node).is_lost());
+        slow.retain(|&node| !self.roll.verdict(node).is_lost() && !self.may_be_restarting(node));
         let lost = self.losses.iter().flat_map(|(losses, _)| &losses.shards).copied().collect();
         let late = self.backlogs.late.clone();
         let stalled = slow.iter().copied().filter(|&node| self.speeds.is_stalled(node)).collect();
@@ -459,6 +467,7 @@ impl<'a> Tally<'a> {
             still_for: self.speeds.still_for(),
             lost,
             has_substitutes: self.substitutes > 0,
+            patience: self.absences.patience,
         }
     }
 

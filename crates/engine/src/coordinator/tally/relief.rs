@@ -122,7 +122,7 @@ impl Tally<'_> {
             return changed;
         }
         for node in self.speeds.slow() {
-            if self.forecast.is_late_for_stripes(node) {
+            if self.forecast.is_late_for_stripes(node) && self.has_long_been_slow(node) {
                 self.give_up_stripes(node);
             }
         }

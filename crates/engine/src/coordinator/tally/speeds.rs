@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use halocline_core::NodeId;
+use halocline_core::{Counter, NodeId};
 use tokio::time::Instant;
 
 use super::{
@@ -52,6 +52,9 @@ struct Track {
     meter: Meter,
     /// Its bytes, and its time apart from waiting for others.
     speed: Gauge,
+    /// The same for the bytes of its own disk alone, and their count in its last report.
+    disk_speed: Gauge,
+    disk_bytes: u64,
     /// The seconds of its longest recent call to the disk that has ended.
     worst_call: f64,
     headway: u64,
@@ -117,6 +120,14 @@ impl Speeds {
             load.own_time.saturating_sub(before.own_time),
         );
         track.speed.add(bytes as f64, own_time.as_secs_f64(), WAITS_REMEMBERED * self.longest_wait);
+        let disk_bytes =
+            report.counts.get(Counter::BytesRead) + report.counts.get(Counter::BytesWritten);
+        let moved = disk_bytes.saturating_sub(std::mem::replace(&mut track.disk_bytes, disk_bytes));
+        track.disk_speed.add(
+            moved as f64,
+            own_time.as_secs_f64(),
+            WAITS_REMEMBERED * self.longest_wait,
+        );
         let has_ended = load.longest_disk_call < before.longest_disk_call;
         let ended = if has_ended { before.longest_disk_call.as_secs_f64() } else { 0.0 };
         let fading = (-(now - heard).as_secs_f64() / WORST_CALL_MEMORY).exp();
@@ -150,8 +161,8 @@ impl Speeds {
         for (&node, track) in &mut self.tracks {
             track.is_overdue |= track.overdue(self.awake_since, now).as_secs_f64() > longest_wait;
             let lags_under = |part: f64| {
-                let is_under = |usual| track.speed.rate().is_some_and(|it| it < part * usual);
-                usual.is_some_and(|usual| track.lags(usual, longest_wait) && is_under(usual))
+                let is_under = |usual: f64| track.speed.rate().is_some_and(|it| it < part * usual);
+                usual.is_some_and(|usual| track.lags(usual, longest_wait) && is_under(usual[0]))
             };
             let is_stalled = track.is_overdue
                 || track.open_call() > longest_wait
@@ -182,12 +193,13 @@ impl Speeds {
         )
     }
 
-    fn usual_speed(&self) -> Option<f64> {
+    fn usual_speed(&self) -> Option<[f64; 2]> {
         let large = self
             .heard()
             .filter(|(it, load)| it.headway >= LEAST_HEADWAY || load.bytes >= LEAST_BYTES);
         let is_large = 2 * large.count() > self.tracks.len();
-        median(self.heard().filter_map(|(track, _)| track.speed.rate())).filter(|_| is_large)
+        let usual = |of: fn(&Track) -> Gauge| median(self.heard().filter_map(|it| of(it.0).rate()));
+        Some([usual(|it| it.speed)?, usual(|it| it.disk_speed)?]).filter(|_| is_large)
     }
 
     /// Each node's rates, as they stand at this time.
@@ -247,11 +259,15 @@ impl Track {
     }
 
     /// A slow node is given little to do, so it must show that it has recovered.
-    fn lags(&self, usual: f64, longest_wait: f64) -> bool {
+    /// What a node fetches takes none of its own time. So one whose sound disk is merely full of work
+    /// would seem slow beside those that fetch much, and the disks' bytes must show it too.
+    fn lags(&self, [usual, usual_disk]: [f64; 2], longest_wait: f64) -> bool {
         let Gauge { work, seconds } = self.speed;
         let lost = seconds - work / usual;
         let bar = if self.is_slow { RECOVERED } else { SLOW };
-        work < bar * usual * seconds && (self.is_slow || lost > longest_wait / 3.0)
+        work < bar * usual * seconds
+            && self.disk_speed.work <= RECOVERED * usual_disk * seconds
+            && (self.is_slow || lost > longest_wait / 3.0)
     }
 }
 

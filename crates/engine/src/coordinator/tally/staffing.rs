@@ -68,7 +68,7 @@ impl Tally<'_> {
     }
 
     fn next_task(&self, shard: &Shard) -> Option<(Peer, ShardTask)> {
-        let want = self.want(shard)?;
+        let want = self.want(shard).filter(|_| !self.awaits_return(shard))?;
         let order = self.order(shard, want);
         let (peer, _) = self.best_taker(shard, (want, &order), self.prospects(shard))?;
         Some((peer.clone(), order))

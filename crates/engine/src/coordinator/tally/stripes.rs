@@ -1,7 +1,7 @@
 //! Whether each stripe still stands, and whether it is whole.
 //!
 //! While it stands, each of its members needs one holder. Any other node can take a holder's place.
-//! A keeper is never replaced: if one is in trouble, or the places do not fit together, the stripe
+//! A keeper may [restart](super::absences), and is never replaced: if one is in trouble, or the places do not fit together, the stripe
 //! *dissolves*, and its members need their copies like any other shard.
 
 use halocline_core::{Digest, NodeId};
@@ -57,7 +57,7 @@ impl Tally<'_> {
 
     pub(super) fn awaits_keeper(&self, shard: &Shard) -> bool {
         let mut keepers = shard.plan.stripe.iter().flat_map(|stripe| stripe.keepers());
-        keepers.any(|&keeper| shard.folded_by(keeper).is_none())
+        keepers.any(|&keeper| shard.folded_by(keeper).is_none() || !self.may_be_cited(keeper))
     }
 
     /// Whether too few nodes are storing a shard that has keepers. Their votes would settle it in the
@@ -118,11 +118,11 @@ impl Tally<'_> {
             Decision::Tied => true,
         };
         let is_late = task.is_working() && self.hopeful(shard).all(|node| node != keeper);
-        self.may_be_cited(keeper)
+        (self.may_be_cited(keeper) && !is_late || self.is_awaited(keeper) && !task.is_aside)
             && task.folds()
             // An earlier coordinator may have had it make a copy instead.
             && !matches!(task.state, TaskState::Sealed(_))
-            && !(task.has_failed() || is_late || is_outvoted)
+            && !(task.has_failed() || is_outvoted)
     }
 
     /// The shard at each place of a stripe, with its one receipt. None unless both parities cover the
@@ -151,6 +151,7 @@ impl Tally<'_> {
             let &Folded { stripe, shard, parity, stored_bytes, shared_bytes, attestation, .. } =
                 first.folded_by(keeper)?;
             let is_right = (stripe, shard) == (Digest::of_value(&plan.stripe), index)
+                && self.may_be_cited(keeper)
                 && attestation == first.folded_by(keepers[0])?.attestation;
             let sealed =
                 Sealed { manifest: parity, stored_bytes, shared_bytes, ..Sealed::default() };

@@ -3,11 +3,19 @@
 //! They make its bricks in the same order, and at the same [pace](super::pace) as the job's other
 //! shards. A voter that is a whole window ahead of another waits. If the window does not move, or
 //! the other is slow or silent, it goes on without that *laggard*.
+//!
+//! In a long stage they also wait for a voter that restarts, and then for it to catch up. They would
+//! otherwise need a second reading for the rest of the shard, and meanwhile they have other shards.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{FutureExt, StreamExt, future::join, stream::FuturesUnordered};
-use halocline_core::{NodeId, Peer};
+use halocline_core::{Digest, NodeId, Peer};
+use parking_lot::Mutex;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, watch},
     time::{Instant, sleep_until},
@@ -22,6 +30,10 @@ const WINDOW: usize = 32;
 const NARROW_WINDOW: usize = 4;
 /// How long voters wait for one that takes nothing.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// The same for keepers that have had later stretches than those that are kept for them.
+const CROSSING: Duration = Duration::from_millis(300);
+/// The stretches of which a holder remembers who has had them.
+const REMEMBERED: usize = 4096;
 
 /// One voter's part in that, for one shard.
 pub struct Lockstep {
@@ -37,6 +49,27 @@ pub struct Lockstep {
     /// They are not waited for, until they ask for a stretch that is still in the cache. It counts
     /// as changed whenever a voter takes a stretch.
     laggards: watch::Sender<BTreeSet<NodeId>>,
+    given: Mutex<Given>,
+    absence: Mutex<Absence>,
+}
+
+#[derive(Default)]
+struct Absence {
+    /// How long a voter that has stopped is waited for.
+    patience: Duration,
+    /// Since when the holder has given this keeper nothing.
+    since: Option<Instant>,
+}
+
+/// Which voters have lately been given each stretch.
+#[derive(Default)]
+struct Given {
+    takers: BTreeMap<Digest, Vec<NodeId>>,
+    oldest_first: VecDeque<Digest>,
+    /// By voter, when it last asked for one that had left the cache.
+    stirred: BTreeMap<NodeId, Instant>,
+    /// Whether the holder is making again what its keepers have passed.
+    is_holder_behind: bool,
 }
 
 /// One brick's right to run.
@@ -53,6 +86,8 @@ impl Lockstep {
             running: Semaphore::new(lanes).into(),
             next: Semaphore::new(lanes),
             laggards: watch::Sender::default(),
+            given: Mutex::default(),
+            absence: Mutex::default(),
         }
     }
 
@@ -73,6 +108,24 @@ impl Lockstep {
         (lane.expect("lanes are never closed"), prepared)
     }
 
+    /// Says how long a voter that has stopped is to be waited for.
+    pub fn set_patience(&self, patience: Duration) {
+        self.absence.lock().patience = patience;
+    }
+
+    /// Notes on a keeper whether the holder has given it a stretch, and says whether to ask again.
+    pub(super) fn note_reply(&self, is_given: bool) -> bool {
+        let Absence { patience, since } = &mut *self.absence.lock();
+        *since = (!is_given).then(|| since.unwrap_or_else(Instant::now));
+        since.is_some_and(|it| it.elapsed() < *patience)
+    }
+
+    /// Whether a holder that does not answer may only be restarting.
+    pub(super) fn awaits_holder(&self) -> bool {
+        let Absence { patience, since } = *self.absence.lock();
+        since.map_or(Duration::ZERO, |it| it.elapsed()) < patience
+    }
+
     /// Waits no more for the keepers.
     pub fn dismiss_keepers(&self) {
         self.dismiss(&self.voters[1..]);
@@ -84,21 +137,52 @@ impl Lockstep {
     }
 
     /// Notes that a voter has taken a stretch, and whether that `was_kept` for it.
-    pub(super) fn note_taken(&self, voter: NodeId, was_kept: bool) {
-        self.laggards.send_modify(|all| all.retain(|&it| !(was_kept && it == voter)));
+    pub(super) fn note_taken(&self, call: &GetStretch, was_kept: bool) {
+        let key = Digest::of_value(&call.stretch);
+        let Given { takers, oldest_first, is_holder_behind, .. } = &mut *self.given.lock();
+        *is_holder_behind &= !(was_kept && call.taker == self.holder.id);
+        let had_it = takers.entry(key).or_insert_with(|| {
+            oldest_first.push_back(key);
+            Vec::new()
+        });
+        let is_repeat = had_it.contains(&call.taker);
+        had_it.extend((!is_repeat).then_some(call.taker));
+        if oldest_first.len() > REMEMBERED {
+            oldest_first.pop_front().inspect(|oldest| drop(takers.remove(oldest)));
+        }
+        let is_back = was_kept || is_repeat;
+        self.laggards.send_modify(|all| all.retain(|&it| !(is_back && it == call.taker)));
     }
 
-    /// Waits, on the holder, until a voter is not too far ahead to have a further stretch read. False
-    /// if it is a laggard, whose stretch the others have had.
-    pub(super) async fn admit(&self, local: &LocalNode, call: &GetStretch) -> bool {
+    /// Waits, on the holder, until a voter is not too far ahead to have a further stretch read. It
+    /// leaves those of the call's voters for which that is to be kept.
+    pub(super) async fn admit(&self, local: &LocalNode, call: &mut GetStretch) {
+        let is_last = {
+            let Given { takers, stirred, is_holder_behind, .. } = &mut *self.given.lock();
+            let had_it = match *is_holder_behind && call.taker == self.holder.id {
+                true => Some(&self.voters),
+                false => takers.get(&Digest::of_value(&call.stretch)),
+            };
+            call.voters.retain(|it| had_it.is_none_or(|had_it| !had_it.contains(it)));
+            stirred.extend(had_it.map(|_| (call.taker, Instant::now())));
+            call.voters.iter().all(|&it| it == call.taker)
+        };
+        if !is_last && !self.await_room(local, call).await {
+            call.voters.clear();
+        }
+    }
+
+    /// False if the others have had the stretch, since the caller is a laggard or has restarted.
+    async fn await_room(&self, local: &LocalNode, call: &GetStretch) -> bool {
         let (cache, shard) = (&local.stretches, call.stretch.shard);
-        let (mut changes, mut deadline) = (self.laggards.subscribe(), Instant::now() + PATIENCE);
+        let (mut changes, mut moved) = (self.laggards.subscribe(), Instant::now());
         let mut awaited_before = Vec::new();
         loop {
             let laggards = changes.borrow_and_update().clone();
             let awaited = cache.awaited(call.run, shard);
             let window = if cache.is_overfull(&local.memory) { NARROW_WINDOW } else { WINDOW };
-            if laggards.contains(&call.taker) {
+            let is_behind = self.given.lock().is_holder_behind && call.taker == self.holder.id;
+            if is_behind || laggards.contains(&call.taker) {
                 return false;
             } else if awaited.len() < window * self.lanes || cache.has(&call.stretch) {
                 return true;
@@ -106,14 +190,22 @@ impl Lockstep {
             let behind = Vec::from_iter(awaited[0].iter().copied());
             let is_gone = |&voter: &NodeId| laggards.contains(&voter) || local.peers.is_slow(voter);
             let mut gone = Vec::from_iter(behind.iter().copied().filter(is_gone));
+            let is_crossed = self.is_crossed(&awaited);
             if std::mem::replace(&mut awaited_before, awaited) != awaited_before {
-                deadline = Instant::now() + PATIENCE;
+                moved = Instant::now();
             }
+            let (stirred, restart) = (self.last_stirred(&behind), self.absence.lock().patience);
+            let deadline = stirred.map_or(moved, |it| it.max(moved)) + PATIENCE.max(restart);
             if gone.is_empty() {
                 gone = tokio::select! {
                     biased;
                     _ = changes.changed() => continue,
-                    Some(voter) = first_silent(local, &behind) => vec![voter],
+                    Some(voter) = first_silent(local, &behind), if restart.is_zero() => vec![voter],
+                    () = sleep_until(moved + CROSSING), if is_crossed => {
+                        self.given.lock().is_holder_behind = true;
+                        cache.forget(call.run, |of, voter| of == shard && voter != self.holder.id);
+                        continue;
+                    }
                     // They may have linked those bricks, and so never ask for them.
                     () = sleep_until(deadline) => behind,
                 };
@@ -122,6 +214,18 @@ impl Lockstep {
             gone.retain(|&voter| voter != call.taker);
             self.dismiss(&gone);
         }
+    }
+
+    /// Whether the holder and a keeper each have yet to take what the other has had. That happens once the
+    /// holder has restarted, and no longer knows what its keepers have passed.
+    fn is_crossed(&self, awaited: &[BTreeSet<NodeId>]) -> bool {
+        let lags = |one, other| awaited.iter().any(|it| it.contains(one) && !it.contains(other));
+        self.voters[1..].iter().any(|it| lags(it, &self.holder.id) && lags(&self.holder.id, it))
+    }
+
+    fn last_stirred(&self, voters: &[NodeId]) -> Option<Instant> {
+        let given = self.given.lock();
+        voters.iter().filter_map(|voter| given.stirred.get(voter).copied()).max()
     }
 }
 

@@ -128,14 +128,12 @@ impl Supply {
         } else {
             self.accept(&mut call)?;
             let extents = self.open((call.stretch.shard, call.stretch.entry), account).await?;
-            if let Some(lockstep) = lockstep
-                && !lockstep.admit(&self.local, &call).await
-            {
-                call.voters.clear();
+            if let Some(lockstep) = lockstep {
+                lockstep.admit(&self.local, &mut call).await;
             }
             self.read(&call, &extents, lockstep.map(Lockstep::pace), account)?
         };
-        lockstep.inspect(|it| it.note_taken(call.taker, was_kept));
+        lockstep.inspect(|it| it.note_taken(&call, was_kept));
         let tiles = tiles.await?;
         Ok(if call.need == Need::Notice { Vec::new() } else { tiles })
     }

@@ -59,7 +59,8 @@ impl Pace {
         drop(first);
         let tiles = moving.await;
         let mut progress = self.progress.lock();
-        progress.ended += 1;
+        progress.begun -= u64::from(tiles.is_err());
+        progress.ended += u64::from(tiles.is_ok());
         progress.bytes += tiles.iter().flatten().map(|tile| tile.len() as u64).sum::<u64>();
         tiles
     }

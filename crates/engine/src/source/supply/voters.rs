@@ -86,7 +86,10 @@ impl Voters {
 
     /// Whether a source's stretches are likely to come from the holder of a shard in a stripe.
     pub(super) fn has_sound_holder(&self) -> bool {
-        self.lockstep.as_ref().is_some_and(|it| self.is_sound(&it.holder, timeouts::CALL_SILENCE))
+        self.lockstep.as_ref().is_some_and(|it| {
+            self.is_sound(&it.holder, timeouts::CALL_SILENCE)
+                || it.awaits_holder() && !self.supply.local.peers.is_slow(it.holder.id)
+        })
     }
 
     fn ids(&self) -> Vec<NodeId> {
@@ -180,17 +183,21 @@ impl Wanted {
         if holder == local.me() {
             return self.voters.supply.give(call, Some(lockstep), account).await.ok();
         }
-        if !self.voters.has_sound_holder() {
-            return None;
+        while self.voters.has_sound_holder() {
+            let patience = 2 * timeouts::SLOW_READ;
+            let asking = ask(&self.source, holder, call.clone(), timeouts::CALL_SILENCE, patience);
+            let pace = lockstep.pace();
+            let reply = tokio::select! {
+                biased;
+                () = local.peers.slowness(holder.id) => return None,
+                reply = pace.in_turn(asking) => reply,
+            };
+            if !lockstep.note_reply(reply.is_ok()) {
+                return reply.ok();
+            }
+            sleep(timeouts::STAFFING_PERIOD).await;
         }
-        let asking =
-            ask(&self.source, holder, call, timeouts::CALL_SILENCE, 2 * timeouts::SLOW_READ);
-        let pace = lockstep.pace();
-        tokio::select! {
-            biased;
-            () = local.peers.slowness(holder.id) => None,
-            tiles = pace.in_turn(asking) => tiles.ok(),
-        }
+        None
     }
 
     /// Takes it from the voter to which it is dealt, unless this node's disk comes to it first.

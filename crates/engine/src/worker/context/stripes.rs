@@ -1,6 +1,6 @@
 //! The stripes that a run's shards were planned to form, and this node's part in each.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use halocline_core::{NodeId, Placement, Result};
 
@@ -78,6 +78,11 @@ impl Stripes {
         let Some(lockstep) = self.lockstep(shard) else { return Ok((None, preparing.await?)) };
         let (lane, prepared) = lockstep.enter(preparing).await;
         Ok((Some(lane), prepared?))
+    }
+
+    /// See [`Outlook::patience`](crate::wire::Outlook::patience).
+    pub fn set_patience(&self, patience: Duration) {
+        self.locksteps.values().for_each(|it| it.set_patience(patience));
     }
 
     /// None unless this node is the shard's holder.

@@ -109,8 +109,9 @@ fn a_dead_holder_gives_way_to_a_node_that_has_an_earlier_copy() {
         play(&cluster, async |client, source| {
             client.always_reuse();
             client.protect.set(Protect::Parity);
+            // Five nodes are too few for a stripe.
             let (first, _) =
-                without(client, &[3], Moment::Coordinating, derive(client, &source, &cumsum()))
+                without(client, &[3, 4], Moment::Before(5), derive(client, &source, &cumsum()))
                     .await;
             assert!(locate(&cluster, &first).await.stripes.is_empty());
             settled(client).await;
