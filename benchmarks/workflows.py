@@ -145,7 +145,9 @@ CASES: dict[str, tuple[dict[str, int], dict[str, int], Callable[[Any], Any]]] = 
     "butterworth": (
         DAYS,
         LINES,
-        lambda x: apply(lambda it: signal.filtfilt(*BAND, it), x, **ALONG_TIME),
+        lambda x: apply(
+            lambda it: signal.filtfilt(*BAND, it), x, **ALONG_TIME, output_dtypes=["f8"]
+        ),
     ),
     "spearman": (DAYS, LINES, spearman),
     "spectrum": ({"time": 800, "lat": 180, "lon": 360}, {"time": 50}, spectrum),

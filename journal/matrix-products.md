@@ -20,11 +20,15 @@ A reduction takes a brick's results in portions of 131,072, each in a pass of it
 
 ## Speed
 
-See [the workflows](running-functions.md#whole-jobs).
+[The workflows](running-functions.md#whole-jobs) have the figures. With three votes, a Gram matrix takes 9 to 12 times Dask's CPU, which misses the target of 3. A bootstrap takes 2.1 times.
+
+- Bricks were first cut until each took 8 MiB of an input. A Gram matrix of 47 MB then had 36 bricks of results, and read 3.7 GB. Cut by their work, it has 4, and reads 0.9 GB.
+- In a development build, the compiler kept the innermost loop's sums in memory and used half-width vectors. The loop now names its instructions. The plain form was never timed in a release build.
+- Unaligned loads by pointer carry checks in a development build, which took most of the kernel's time there. Whole rows are now cast to vectors instead.
 
 ## What is open
 
 - A product of an array with itself computes both triangles.
 - `corr` takes six products in float64 even if no cell is missing, which a plan cannot know.
 - The inputs are tables, so a rerun after an append reuses little.
-- The random plans of the simulator do not draw `dot`, and nothing has run on ARM.
+- The random plans of the simulator do not draw `dot`. The kernel has not run with AVX-512, or on ARM.

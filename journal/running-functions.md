@@ -44,13 +44,37 @@ They include transposing lines into lanes. **The target, a geometric mean of 1.5
 | Geometric mean | | | 1.90 |
 
 I had guessed that the loops might not be vectorised. The profile showed that they are, and the programs showed the rest. Three changes followed.
-**Their results are tested, but their gains have not been measured.** Do that first, one change at a time.
+Their gains have not been measured one at a time.
 
 - The translator copies variables wherever paths meet. Six of the fourteen assignments in the heat waves' loop only copy another variable. `tidy/variables.rs` merges variables.
 - Dispatch stood out in that loop's profile too. `tidy` joins a comparison to its branch, and drops empty arms.
 - `libm`'s `exp` and `log` take one cell at a time. `kernels/map/wide.rs` does the same operations in vectors, with the same bits. Plans' own `exp` and `log` of float64 use it too.
 
-Next would be instructions of two operations, such as a product and a sum, since the heat index stores a row for every operation, and loads that do not copy a row.
+With all three, one run of a release build on a quiet EPYC with AVX2 gave **a geometric mean of 1.58**. The worst were the heat index (5.8), the mixed layer (5.0), the heat waves (3.7) and the insertion sort (2.5).
+The others were from 0.55 to 1.49. The processor differs from the table's, so the two means do not show the changes' gain.
+
+Four more changes together gained about 2%, which is within the noise, and were dropped: masks in words of 64 bits, rows that are not 4 KiB apart, prefetching inputs, and indexing without a copy of the row.
+The profile is flat, with each operation loading and storing whole rows. Next would be instructions of two operations, such as a product and a sum, and loads that do not copy a row.
+
+## Whole jobs
+
+`benchmarks/workflows.py` ran a release build on eight quiet cores of that machine, with both sides' data in memory. Each figure is the range of three runs, and every answer matched Dask's.
+Dask had eight threads, raw Zarr and chunks that suit the case. Halocline's times include translating the function and compressing the result.
+
+| Case | Dask: seconds; CPU | One copy: seconds; CPU | Three votes: CPU, beside Dask's in that run |
+|---|---|---|---|
+| Gram matrix, 730 by 16,200 | 0.14 to 0.15; 0.31 to 0.36 | 0.23 to 0.24; 0.57 to 0.58 | 3.6 to 3.8, beside 0.40 to 0.45 |
+| Gram matrix, 3,650 by 16,200 | 1.39 to 1.40; 5.6 to 5.9 | 1.71 to 1.95; 11.8 to 13.9 | 67 to 74, beside 5.5 to 7.9 |
+| Bootstrap, 1,000 draws | 0.36 to 0.39; 0.59 to 0.66 | 0.13 to 0.16; 0.42 to 0.53 | 1.16 to 1.19, beside 0.56 to 0.57 |
+| Drought index by `recur`, against numba | 0.27 to 0.31; 0.86 to 0.93 | 0.25 to 0.29; 1.7 to 2.0 | 3.6 to 3.7, beside 0.87 to 0.88 |
+| A parcel's two energies, against numba | 0.55 to 0.57; 3.5 | 0.27 to 0.28; 1.5 to 1.7 | Not run |
+| Longest dry spell, against plain Python | 7.7 to 8.1; 8.1 to 8.6 | 0.10 to 0.11; 0.50 to 0.52 | Not run |
+
+- **The bootstrap meets its target** of three times Dask's CPU, at 2.1. **The Gram matrix misses it,** at 9 to 12, from 92. One copy takes about twice Dask's CPU, and three votes take six times one copy's, where three were expected.
+  That has not been profiled. The likely causes are that voters fetch both inputs from other nodes, and that slow totals are hedged.
+- **Twice as fast as Dask with numba** holds for the parcel, and not for the drought index, which is about level. Plain Python is 75 times slower.
+- The five other cases (a precipitation index, a return level, a Butterworth filter, Spearman's correlation and a zonal spectrum) ran and matched Dask, but have no figures from a release build.
+  With the drought index and the parcel, they are simple forms of seven workflows that used to leave the cluster.
 
 ## Tests
 
@@ -64,7 +88,7 @@ I had not run the engine's tests after changing a type that messages hold.
 
 - A function of cells or windows, and a step with states, run once for each output.
 - A step with states runs four times, since one replica first makes each brick's last states. A node that stores whole columns could hand them on itself.
-- A pause is work but not progress, so an attempt ends if no brick is finished for an hour. Nothing tests that a slow function leaves small jobs their turns, or keeps its node from seeming slow.
+- A pause is work but not progress, so an attempt ends if no brick is finished for an hour. Only the rule by which a slow function loses its class is tested, and not its effect on other jobs or on how slow its node seems.
 - A job still enters the queue as small by its bytes, whatever its function costs.
 - An endless loop in a line of 14,600 cells has about 240 million turns, which may take minutes.
 - A program with scratch reserves at least 40 MiB, however little it uses. So the planner stores the result of one before it runs another, since two in a pass were refused on small nodes.
