@@ -17,7 +17,7 @@ The node now hears its doubt with its incarnation (920cd2b6). The same script th
 ### A restarted node took up damaged bricks
 
 A node is killed in mid-job, and a bit flips in two bricks that it had finished. With the first logbook (920cd2b6), the job committed and `status` promised two losses, while `verify` found damaged copies.
-With parity those were the only copies of their bricks. It did not happen without the flips, nor before the logbook. Only a brick's index had been opened, and now all of it is read before the seal (06c61185).
+With parity those were the only copies of their bricks. It did not happen without the flips, nor before the logbook. Only a brick's index had been opened, and now all of it is read before the seal (06c61185). The same script then found every copy sound, with copies and with parity.
 
 ### A deadly cell kills more nodes than its voters
 
@@ -45,6 +45,7 @@ The faults were kills, clean stops, pauses, cuts in one or both directions, lost
 | Three votes | 74 rounds in which two nodes round upwards, where that matters in a few cells only. 16 had the scheduler and unlike speeds | No wrong cell, and no sound node was named. One job failed, as told below |
 | The logbook, and keepers that read their own disks | 46 rounds. Also imports, appends, region writes and reruns in two runs of four minutes, while a node restarted every three seconds | Right cells, and every copy sound |
 | The scheduler | 31 rounds with speeds that change. In seven, a whole rack was cut off the moment that the job committed | Right cells, and no shard had two copies in a rack |
+| The second scheduler, and late votes that move (d3bcb0aa) | 27 rounds with speeds that change, 12 of them with two nodes that round upwards | No wrong cell, failed job or hang |
 | The [history check](history-check.md) | 200 s with 21 faults, on disks and links whose speeds change every few seconds | 794 commits, and no broken promise |
 | Faster kernels, streamed tables and recut stencils | 1,600 random plans on odd shapes, with infinities, NaNs and signed zeros, against dc15a107. Also 16 rounds | The same bits, but for one plan that used to be refused |
 | Reuse of those | About 840 runs of random plans, after writes of a few cells or on each other's outputs, against cold runs | The same bits |
@@ -55,7 +56,7 @@ The faults were kills, clean stops, pauses, cuts in one or both directions, lost
 | Copied folders | One and then both of a node's two folders are copied | No page of their bricks is dirty once the node is healthy |
 
 In the job that failed, two replicas of a shard miscalculated and the third was paused, which is one fault past the model. The paused process was also gone after 90 s, with nothing in its log.
-A stopped process cannot end itself, so something else on the shared machine probably killed it.
+A pause of 130 s did not repeat that. A stopped process cannot end itself, so something else on the shared machine probably killed it.
 
 ## Changed tests
 
@@ -66,6 +67,6 @@ The planner's drawn plans may now store a copy before a recut stencil, which is 
 ## Not tried
 
 - Real power cuts, full disks, and clusters with forwarders or relays.
-- Replacing a keeper in mid-job.
+- Stripes that wait for a restarting node, keepers that take up their rows, and crowds of readers that share a fetch.
 - A job that outlasts three losses, each repaired in turn, of nodes that do not come back. A worker keeps the places of its tables from its first setup, so such a job may fail although its source is whole.
   With nodes that came back empty, both such jobs committed.
