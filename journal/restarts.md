@@ -57,4 +57,4 @@ The machine's load was about 55. Keepers took nothing up yet, and a holder has o
 ## A substitute for a node that died late
 
 It still computes the whole shard. To copy the bricks that three nodes had agreed on would need votes by brick, since a dead node's vote on a shard never comes. That was not built.
-At full size a shard has about 500 MB of source and 230 MB of output, and one of the two must cross the substitute's link. So it could save at most 1.6 s, and nothing where the output is as large as the source.
+At full size a shard has about 530 MB of source and 250 MB of output, and one of the two must cross the substitute's link. So it could save at most 1.6 s, and nothing where the output is as large as the source.

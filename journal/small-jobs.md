@@ -52,12 +52,12 @@ The second run's tail was not traced. Compilers were using the same disk.
 
 ## Short jobs shared their reading on fast disks
 
-On 300 machines the benchmark's small jobs go through 20 to 80 MB on each node, so they count as large, and shared their reading until they had measured the disks. By then they were over.
+On 300 machines the benchmark's small jobs should go through about 20 to 80 MB on each node, so they count as large, and shared their reading until they had measured the disks. By then they were over.
 On five local nodes with disks of 1 GB/s and links of 170 MB/s, a cold cumsum of two bricks sent 23 to 62 MB, of a source of 45 MB. It took 0.4 to 0.75 CPU seconds, against 0.42 with `--sharing never`, and about the same time.
-A run of under 256 MiB a node now starts from the node's last verdict. A longer one still measures first, since a wrong verdict from a cached job would cost a slow disk three readings.
+A run of under 256 MiB a node now starts from the node's last verdict, which has not been timed. A longer one still measures first, since a wrong verdict from a cached job would cost a slow disk three readings.
 
 **Such jobs cannot usefully spread.** A region of 1% of that map is about 20 columns, each in one shard. A model of the dealing gave some node two of them in four cases of five, and three in 3%.
-A column takes a node about 0.5 s, and its source would take 2.9 s to cross a link.
+A column takes a node about 0.5 s, and its source would take 3 s to cross a link.
 
 ## Why `lab` is slower than `wide`
 
