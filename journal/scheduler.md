@@ -1,5 +1,7 @@
 # One scheduler
 
+The first half of this page is the first scheduler (40d99a6d), which 6257c828 took out. [The second half](#the-second-scheduler) is the one in the product.
+
 **Problem.** On 300 machines, half had finished a cumsum after 7.3 s, and the job took 23 to 36 s. Every replica had to finish its share unless it crossed a threshold for a slow disk, slow cores or a slow link,
 and a node at half speed crossed none. A dead node's shards [waited for the job's end](bugs/140-dead-nodes-shards-waited.md). Where links are a tenth of the disks, borrowing one shard takes half a job, so a move that starts late is useless.
 
@@ -68,19 +70,82 @@ The times say little. The logs showed each fault below, and each row adds to the
 | A node is slow only as far as its bytes and its cells agree. The margin grows by one brick's time. Borrowed tasks hold no others back. Only nodes under 60% are relieved. The load was 60 | 21, 1 | 41, 24 | With two killed it took 40 s, against 48 s in 0.5.0. Their shards moved within 3 s, and most at once. Borrowers ended their own work at about 20 s, and a borrowed shard 14 to 33 s after it began |
 
 **So the rig shows about 2.0 for unlike nodes and 1.9 for two deaths, where the targets are 1.2 and 1.3. Work moves in time, and borrowing is three times too slow.** All these runs came before [the one supply](supply.md).
-Until the whole rule has been seen to leave equal nodes alone, only the nodes that workers already go round are relieved: those that have stopped, or have had under 55% of the usual speed for a while.
+So by default it relieved only the nodes that workers already went round: those that have stopped, or have had under 55% of the usual speed for a while.
 A bar of 60% on the forecast's own pace was tried first, and relieved a sound node in the simulator's test of shared reading over slow links.
-The hidden flag `--relieve-all` lifts that, and half of the simulator's seeds run with it lifted.
+A hidden flag, `--relieve-all`, lifted that.
 
 Why borrowing was so slow is not known. In these builds a borrower took all of a shard from its first lender, while the forecast counts on all of them, so several borrowers may have shared one link. The supply has since changed that. Starved threads may explain the rest.
 
-The thresholds for disks and cores became one speed, which now decides only whom workers ask first. **The verdict on links is still there,** for the same purpose: a slow sender makes other nodes late, and nothing else names it.
+The thresholds for disks and cores became one speed, which now decides only whom workers ask first. The verdict on links stayed, for the same purpose.
+
+## The second scheduler
+
+**Problem.** On 300 machines the first ended at 1.9 times the median machine. With `--relieve-all` it sent 130 GB, and the median machine went from 6.5 s to 9.
+
+**A move costs about five times the CPU that it saves.** By the shares of the cores in those runs, sending one shard of 570 MB took about 4 CPU seconds at its two ends, and computing it takes 0.77. The first forecast charged only the links.
+
+**Nodes are uneven because land takes no room, and not by their counts.** Each has 12 or 13 columns. By a calculation from the field, the ninth decile has 1.14 times the median node's bytes and the fullest 1.27, and a later run measured the same.
+A column's size is not known when it is dealt. Sampling it would serve generated arrays and few others, so that was not built. The forecast now weighs each shard by its stored bytes.
+
+### The model
+
+`benchmarks/relief_model.py` has those machines' costs, speeds that differ threefold, and shards with land. Each row is the mean of four seeds, in multiples of a usual node's work. It gives the first scheduler's slow median.
+
+| Design | The job | The median node | Tasks moved |
+|---|---|---|---|
+| No moves | 3.32 | 1.02 | 0 |
+| Only links are charged, and every late node is relieved | 1.84 | 1.49 | 11.9% |
+| Cores are charged too | 1.65 | 1.26 | 10.8% |
+| **That, until a node cannot be helped** | 1.64 | 1.22 | 3.9% |
+| The same, if all shards had equal bytes | 1.54 | 1.23 | 3.7% |
+| The same, four shards at a time | 1.60 | 1.20 | 3.2% |
+| **The same, with twice the shards** | 1.47 | 1.25 | 5.4% |
+
+**No design comes near 1.3 times a node that is left alone.** An order of shards gains 0.04, so it was not built. Smaller shards gain most, so a large array now has eight a node (6e24441c).
+Where a shard is one column, that halves the bricks and adds about a third to the halos. Votes by segment were not built: they would copy what is agreed, and so send more for each second of relief than an unstarted shard does.
+
+### What went wrong
+
+| Rule | Result |
+|---|---|
+| Any node that will be late is relieved | Lenders and borrowers became late in turn. Equal nodes on the rig got 14 substitutes. Now a node must be late by its own work, or be a very slow borrower |
+| The tail is the last sixth of the nodes | With three slow nodes of 16, the third set the bar and kept its work: 1.27 in the simulator, against a limit of 1.25 |
+| The tail begins at twice the present lag of the upper quartile | Erratic disks got 28 substitutes, against a limit of 20. The bar now keeps the highest lag that it has seen |
+| A stall counts towards a node's pace | One of 2.5 s moved five shards. A lone stall now counts only as the time that it cost |
+| A relieved node is named slow to all workers | On 300 machines some borrowers had no other lender, and asked all three for each stretch. Cumsums had 1,200 to 62,000 hedges, and their times followed those |
+| The links' rate is all borrowed cells over all their time | Those few borrowers sank it from 0.15 to 0.05 of a node's rate. A node at a fifth of the usual speed then kept five shards for 9 s beside 290 idle ones. It is now the median, and at least the first guess once most nodes are idle |
+| A late node may hand a shard back to one that was relieved earlier | It only started the shard again. That is deleted |
+| A substitute at a striped shard is charged for the links, or for nothing | Each missed one of the simulator's limits, by 1% and 4%. It is now charged for its lenders' work |
+| Shards return from substitutes at once | The first job after an array was generated was the slowest in two full-size runs. Returns are the likely cause, which was not shown, and now wait for large jobs to end (7b359281) |
+| Voters go on sharing their reading | On the rig that kept the links full from the first second, to spare the disks a tenth. They now stop once there are substitutes, unless sharing spares more (d3bcb0aa) |
+
+### Containment
+
+The first scheduler started a substitute once a replica had finished any brick, so it could overtake the replicas and die first. Now it asks them about each brick, and they hurry with that shard.
+Passing their progress through the coordinator would have cost two polls for each start. Waiting only after fetching the brick would hide the wait, but two nodes could then hold all their memory for each other.
+The wait's cost was not measured by itself. Stripes and spare witnesses do not follow, so a deadly cell can still kill more than three nodes there.
+
+### Results
+
+On 300 machines, a20048ef took 26.3, 16.4, 10.2, 11.5 and 14.7 s for a cumsum, with the median machine at 6.3 to 6.9 s after the first. A borrowed shard took 5.2 s at the median, where its link needs 3.3.
+The mends for hedges, the links' rate, handing back, returns and sharing came after that run, as did the smaller shards. [The tables](where-the-time-goes.md) have any later one.
+
+The rig was `flash` with 24 nodes and `--disk 20`, on three cores of a machine at a load of 50 to 100. The builds took turns, twice each, and the scheduler's first figure is a further run by itself. A 32nd of each output was checked, and was right.
+
+| Cumsum | Before: seconds | The scheduler | Its substitutes, for 288 tasks | Over equal nodes | Aim |
+|---|---|---|---|---|---|
+| Equal nodes | 21.0, 20.8 | 24.1, 22.4, 20.3 | 8, 7, 3 | | No slower, and under 1% moves |
+| `--uneven` | 38.6, 39.4 | 31.9, 31.2, 31.5 | 32, 35, 25 | 1.4, from 1.9 | 1.2 |
+| Two killed at 5 s | 43.7, 44.1 | 35.9, 40.3, 34.6 | 33, 34, 32 | 1.6, from 2.1 | 1.3 |
+
+**All three aims are missed.** A shard takes 10 s of a link there, and two dead nodes leave 24 for 22 others, so some must borrow two: 25 s at the least. A node has only 24 bricks, so its measured pace swings by a third, and that moves work between equal nodes.
+Smoothing, nodes that are short of cores, and changing speeds were not run on the rig.
 
 ## What to do next
 
-1. **Run the rig on a quiet machine,** with and without `--relieve-all`, and with `HALOCLINE_LOG=halocline_engine::coordinator=debug`, which logs each move and its forecast. Time one borrowed shard first. Remove the flag if equal nodes move under 1%.
-2. **Late deaths and restarts.** A restarted node begins again, and a substitute starts from the first brick. Votes by segment would mend both. Cheaper for restarts: let a run take up the bricks that its own folder holds.
-3. **A keeper is still never replaced,** and a holder's shards move only together with its parity.
-4. **The first guess of the links** is a constant. The survey for parity measures them, and could supply it.
-5. **The coordinator's cost.** Each tick recounts every open shard and makes the forecast afresh. `unable` walks the whole roll for each shard that has receipts.
-6. **Reductions.** Their work is in totals and not in tasks, so the forecast moves none of it.
+1. **Equal nodes.** Ask for more evidence where a node has few bricks. The disk's own meter is steadier than the run's bytes.
+2. **The first guess of the links** is a part of the stage's length, which is too slow for a long job such as a smoothing. The survey for parity measures them, and could supply it.
+3. **Late deaths.** A substitute starts from the first brick.
+4. **The coordinator's cost** was not measured. Each tick recounts every open shard, and each move ranks every node.
+5. **Seeded runs and the history check** have no unlike or changing speeds. Only the scripts in `scheduling.rs` do.
+6. **The verdict on links is still there,** since nothing else names a slow sender.

@@ -5,9 +5,8 @@
 **Cause.** To contain a shard that kills its nodes, none went to a node without its source until it had a vote. A node advances all its shards together, so the first vote came at the job's end.
 In the simulator, two deaths after 2 s made a job of 9.7 s take 16.6 s. Two other rules switched off once three nodes anywhere in the cluster were down, or late with a report.
 
-**Fix.** A replica that has never stopped, and has finished one of the shard's bricks, is evidence enough. The substitute starts from the first brick, so it follows that replica, and is stopped once three of the shard's nodes have stopped.
-The same job then took 11.2 s. Victims are counted for each shard, and a late report is held only against a node that is polled alone.
+**Fix.** A substitute starts at once, and [follows](../scheduler.md#containment) a surviving replica brick by brick. Victims are counted for each shard, and a late report is held only against a node that is polled alone.
 
 **A wrong guess.** Asking for two such replicas would have left out each shard that had lost two, and on a small ring any two nodes share some.
 
-**Tests.** `the_work_of_two_dead_nodes_moves_at_once` and `substitutes_stop_once_the_replicas_that_they_follow_have_died`, in the simulator.
+**Tests.** `the_work_of_two_dead_nodes_moves_at_once` and `a_deadly_brick_kills_only_its_replicas`, in the simulator.
