@@ -64,3 +64,13 @@ For the second, `coordinator/stripes/gather.rs` anneals the stripes. These are m
 
 No weights gave both even holders and little sending, which is why the first feed keeps its own plan. A fixed penalty for a node with two places ended on no valid plan in up to 16 seeds of 20, so the penalty rises as it goes.
 Six nodes send 0.23 sources, eight 0.49 and 22 send 0.91. **From 24 nodes on it gains nothing,** since stripes stay within groups, and a shard's other replicas are seldom in its holder's. Groups of neighbours on the ring might win back a third.
+
+On the rig's `bare`, with twelve nodes, a cold source of 1.6 GB and parity asked for, a cumsum took these CPU seconds a GiB. It is **one run of each, at a load of about 60,** and 746b2c96 had no link-time optimisation.
+
+| | CPU s/GiB | Sources read | Sources sent |
+|---|---|---|---|
+| 0.5.0 (7232c914) | 8.97 | 1.00 | 2.01 |
+| Keepers read what they have (746b2c96) | 5.61 | 2.23 | 0.80 |
+
+That is 0.63, where the target is 0.55. It came before the faster codec and the longer reads, which have not been timed with parity. Where holders feed their keepers, this change saves nothing.
+Still to try are a profile of the folding, whose signature hashes once for each 4 kB, longer stretches for stripes, and direct reads by a holder.

@@ -9,7 +9,7 @@
 | **Wait for any node, by the stage's length** (`coordinator/tally/absences.rs`) | Kept. It needs no diagnosis. A stage of under 10 s waits for nobody, one of 35 s waits 5 s, and a longer one 5 s and a hundredth of its length. A node is waited for twice at most |
 
 A keeper that returns takes up its finished rows from the run's logbook. Any coordinator goes on with the stripes, or plans them if they were not begun, unless the job has lost two with no progress between.
-**The price** is that wait, when a node is really dead.
+**The price** is that wait, when a node is really dead. No test has a holder restart with more than a window of stretches behind it, so the way out of that is untried.
 
 ## What the rig showed
 
