@@ -50,5 +50,5 @@ Five nodes ran sixty jobs of every kind at once, on awkward shapes. These are th
 | 7232c914 | 194 | 232 | 321 |
 | With the ledger | 196 | 241 | 345 |
 
-So in this mix the ledger lowered no peak, and at 128 MiB or less both builds pass the limit and the program's 100 MiB. What holds the rest was not traced. Count allocations by use next, and look first at the allocator's heaps for each thread.
+So in this mix the ledger lowered no peak, and at 128 MiB or less both builds pass the limit and the program's 100 MiB. In a later mix of forty scans and smoothings, five nodes peaked at 159 with 64 and two threads, and 220 with 128 and four. Of each, 62 was the program's own file, and an idle node's heap was 20 to 24. What holds the rest in the first mix was not traced. Count allocations by use next, and look first at the allocator's heaps for each thread.
 `read_early` and `taken_early` are still plain budgets outside the ledger, of 3 parts in all, until the one supply deletes them.

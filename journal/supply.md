@@ -52,9 +52,16 @@ The last row's two runs were beside a cumsum with parity on `even`, which took 1
 With the first version of the supply, that cumsum took 9.6 and 7.9 s against 9.9* and 7.9*, a smoothing 16.3 against 16.6*, and a mean of a striped source 10.0 against 9.7*. The rule for a full window has changed since.
 On `bare` it took 11.0 CPU seconds a GiB against 11.6*, twice. Borrowing, tables and scans that pin their bricks have been run only in the simulator's tests, and not timed.
 
+## Crowds of readers
+
+Clients' reads still use `GetTiles`, but a node's readers that want the same run at once share one fetch (`source/crowds.rs`). In the simulator, 5,000 readers of one cell on one node made under 50 calls, where they made 5,000.
+A run is kept, for a second and within the ledger, only if a second reader came while it was on its way. A cache of everything that was read would hide a copy's damage from the next read, and be flushed by every large one.
+It has not been timed on real processes.
+
 ## What to do next
 
-1. **Win back the cummax on `even`,** with one rig at a time. Try `LEAST_STRETCHES` of 6, and then taking stretches for passes that have no turn yet, which gained the agenda 3%.
+1. **Win back the cummax on `even`,** on a quiet machine. In single runs at a load of 60 to 100, the defaults read 1.54, 1.80 and 1.89 sources. `LEAST_STRETCHES` of 6 read 1.74, a window of 48 stretches 1.79, and a disk that is spare only below 0.3 of its backlog 1.74.
+   That shows nothing, and none was kept. Also try taking stretches for passes that have no turn yet, which gained the agenda 3%.
 2. **Move the bytes inside computing turns.** A stretch still costs two tasks and a hop through a message thread at each end. The window is the place for that: it could own one stream to each supplier, and poll it on the computing thread.
    Longer stretches for stripes, and direct reads by a holder, should be tried first, since each is a few lines.
 3. **Put copies and clients' reads on the same call.** They still use `GetTiles`, which opens the brick for each run and reads on a computing thread. `GetStretch` needs a run for its account and its open bricks, so those must first belong to the node.
