@@ -58,6 +58,34 @@ The scan's roofline is a loop in C with no gaps, measured while the core was qui
 **A plain loop over four rows was a trap.** With ten rows to check for overlap, the compiler used vectors in a small trial crate, and none for AVX-512 in the real one. No test could see that, and this machine could not run it.
 On 300 machines a cummax then took more CPU than a cumsum. The rows are now a function's own arguments, which need no check, and the disassembly shows vectors for every type. Neither that mend nor the long chunks of cumsum and ffill have been timed with AVX-512.
 
+## Against 7232c914 and Dask
+
+Commit 1cda6522, which has other work in it too, took three turns with 7232c914 on one machine of 32 virtual cores with AVX2. Neither build had link-time optimisation.
+**The host took much of the cores' time, and most runs met their time limit,** so some cases lack runs and the seconds mean little. These are CPU milliseconds a GiB, in all the runs that ended.
+The `ocean` has the main job's bricks. Only the last cold run of the new build was checked, on part of each output, and it was exact.
+
+| Case | Job | 7232c914 | 1cda6522 | Ratio of medians |
+|---|---|---|---|---|
+| Six nodes of two threads, three copies, a cold `ocean` of 2.4 GB on a disk | cumsum | 9,079 | 2,630 2,639 | 0.29 |
+| | ffill | 8,351 | 2,926 2,835 | 0.34 |
+| | cummax | 6,448 | 2,930 2,175 | 0.40 |
+| | smooth | | 5,652 | |
+| One node of two threads, an `ocean` of 3.1 GB on a memory disk | cumsum | 1,696 1,542 1,597 | 965 884 | 0.58 |
+| | cummax | 733 713 692 | 604 457 | 0.74 |
+| One node of 32 threads, 12.6 GB on a memory disk | cumsum | 4,132 4,055 2,383 2,388 2,288 2,254 | 1,116 1,185 1,126 1,108 1,079 1,060 | 0.47 |
+| | cummax | 1,548 1,304 1,291 | 718 703 669 | 0.54 |
+| Five nodes, three copies, `wide` and `simple` on a memory disk | cumsum | 5,147 4,882 4,385 | 3,757 3,987 3,400 | 0.77 |
+| | ffill | 4,887 4,610 4,360 | 4,322 4,377 3,422 | 0.94 |
+| | cummax | 2,727 2,600 2,612 | 2,547 3,005 2,067 | 0.98 |
+| | smooth | 9,532 5,097 | 9,477 5,645 4,112 | 0.77 |
+
+**The aim of 0.45 was met only in the cold case, against one run of the old build.** Much of that is probably [sharing less](shared-reading.md), and not this work. On 300 machines a cumsum took 2.2 CPU seconds a GiB against 3.1, with a scheduler that used part of the gain.
+The node of 32 threads has 64 columns, and now makes its own carries with 51 where it needed 66. Before that change, in a quieter sitting, it took about 1,700 and 1,400.
+
+In the last turn, which was the least disturbed, the five nodes took 0.73, 0.73, 0.38 and 0.75 s. Tuned Dask with lz4 then took 1.64, 1.59, 1.56 and 0.82 s, as medians of three, on cells of its own of that shape.
+That is **2.2, 2.2, 4.1 and 1.1 times as fast, where the aim was 5, 5, 6 and 3.** The two earlier turns took up to three times as long.
+In the same turn one node scanned 2.2 GB/s with two threads, and 14.6 and 17.5 with 32. That is 42% to 50% for each virtual core. The machine does not say how many real cores those are, so the aim of 80% is neither shown nor ruled out.
+
 ## What stands in the way
 
 - **Instructions.** A cumsum's kernels are at 2.4 times their roofline on a core that is shared, and are two thirds of a node's CPU. Much less needs another format: one with no masks in dense tiles and a hash of the stored bytes alone.
