@@ -277,7 +277,7 @@ mod tests {
             (layout.shard_count() as usize / nodes, brick.cells() * 4 > limits::BRICK_BYTES / 2)
         };
         assert_eq!(cut(20_000, 6000, 300), (8, false));
-        assert_eq!(cut(20_000, 6000, 100), (8, true));
+        assert_eq!(cut(20_000, 6000, 100), (12, true), "each shard is then one column");
         assert_eq!(cut(2000, 6000, 300).0, 4);
     }
 
