@@ -152,7 +152,8 @@ impl Reader {
                 // The readers of a popular brick are spread over its replicas.
                 let nodes = replicas.choose(Choice::turn(local.platform.host.random()));
                 let source = Source::new(local, cells.shard(index), &nodes, &account)
-                    .striped(located.stripe_of(index).is_some());
+                    .striped(located.stripe_of(index).is_some())
+                    .for_client();
                 runs.push((source.held(replicas.members().contains(local.me())), run));
             }
         }

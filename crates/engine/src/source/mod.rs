@@ -48,6 +48,8 @@ pub struct Source {
     peers: Vec<Peer>,
     /// Whether this node should have it, so that anything missing here raises the alarm.
     is_held: bool,
+    /// Whether a client reads it, so that its fetches may be [shared](Crowds) with other clients'.
+    is_for_client: bool,
     /// See [`Store::brick_of_many`].
     bricks_in_turn: u64,
     /// The nodes that read the same tiles. Without them, it does not use the supply.
@@ -63,7 +65,17 @@ impl Source {
         let peers = nodes.iter().filter(|&node| node != local.me()).cloned().collect();
         let (local, account) = (local.clone(), account.clone());
         let (voters, rebuilder) = (None, None);
-        Self { local, shard, peers, is_held: false, bricks_in_turn: 0, voters, rebuilder, account }
+        Self {
+            local,
+            shard,
+            peers,
+            is_held: false,
+            is_for_client: false,
+            bricks_in_turn: 0,
+            voters,
+            rebuilder,
+            account,
+        }
     }
 
     /// A member of a stripe, all of whose bytes are to come from the other places.
@@ -74,6 +86,11 @@ impl Source {
     /// Says whether this node should have the shard.
     pub fn held(self, is_held: bool) -> Self {
         Self { is_held, ..self }
+    }
+
+    /// The same, for a client. A rebuild's own sources never are, or two rebuilds could wait for each other.
+    pub fn for_client(self) -> Self {
+        Self { is_for_client: true, ..self }
     }
 
     /// Says whether the shard may be a member of a stripe.

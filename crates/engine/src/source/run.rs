@@ -163,8 +163,7 @@ impl Source {
     /// The same as [`Self::fetch`], but clients that read the same run at once share one.
     async fn fetch_once(&self, run: &Run, must_check: bool) -> Result<Vec<StoredTile>> {
         let (local, fetch) = (&self.local, Box::pin(self.fetch(run, must_check)));
-        let is_clients = matches!(run.brick, Named::InManifest { .. });
-        if must_check || !is_clients || local.settings.sharing == Sharing::Never {
+        if must_check || !self.is_for_client || local.settings.sharing == Sharing::Never {
             return fetch.await;
         }
         let name = Digest::of_value(&(self.shard, run.brick, &run.part.region, &run.tiles));
