@@ -136,7 +136,3 @@ def test_edges_that_do_not_fit_are_refused(faces, step, message):
 @pytest.fixture(scope="module")
 def faces(client):
     return put(client, np.ones((6, 5, 5)), ["face", "j", "i"], i=[0.0, 1, 3, 4, 5])
-
-
-def test_a_short_roll_is_a_halo(faces):
-    assert len(faces.cumsum("j").roll(i=1).explain().stages) == 1

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use halocline_core::{
-    Action, Coord, DType, Function, Gather, Index, Interp, InterpMethod, Pad, PadMode, Reach,
-    Region, Result, Stencil, StencilKind, Table, Take, drop_ranges, ensure, error,
+    Action, Coord, DType, Function, Gather, Index, Interp, InterpMethod, Pad, PadMode, Region,
+    Result, Table, Take, drop_ranges, ensure, error,
 };
 use halocline_formats::{Scale, Ticks, locate_all};
 
@@ -97,26 +97,12 @@ impl Lowering<'_> {
     ) -> Result<Value> {
         let len = value.len(dim)?;
         let back = len - by.rem_euclid(len as i64) as u64;
-        if let Some(shift) = self.as_shift(value, dim, back).filter(|_| !coords) {
-            return self.add_stencil(value.clone(), shift);
-        }
         let mut moving = value.clone();
         if !coords {
             moving.labels.drop_along(dim);
         }
         let rolled = self.by_rule(&moving, dim, len, |x| (x + back) % len)?;
         Ok(if coords { rolled } else { Value { labels: value.labels.clone(), ..rolled } })
-    }
-
-    /// A short roll is a halo, if the dimension already has the origin that a roll gives it.
-    fn as_shift(&self, value: &Value, dim: &str, back: u64) -> Option<Stencil> {
-        let axis = value.schema.axis(dim).ok()?;
-        let (cells, forth) = (&value.schema.region.0[axis], value.schema.region.len(axis) - back);
-        let (before, after) = if forth < back { (forth, 0) } else { (0, back) };
-        let reach = Reach { axis, before, after, periodic: true };
-        let is_short = before + after > 0 && self.is_near(value, reach, 1);
-        let shift = Stencil { kind: StencilKind::Shift { fill: [0; 8] }, reaches: vec![reach] };
-        (cells.start == 0 && is_short).then_some(shift)
     }
 
     pub(super) fn pad(&mut self, value: &Value, pad: &Pad) -> Result<Value> {
