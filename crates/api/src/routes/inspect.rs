@@ -4,7 +4,7 @@ use std::time::SystemTime;
 
 use axum::{Json, extract::State};
 use halocline_catalog::Submission;
-use halocline_core::{JobId, Stage, error};
+use halocline_core::{Action, Gather, JobId, Stage, Stored, error};
 use halocline_engine::{Chart, Inspection, Phase};
 
 use crate::{
@@ -55,10 +55,28 @@ async fn dims_of(api: &Api, job: &Submission, stage: usize) -> Vec<String> {
     };
     let source = &job.input.sources()[own];
     match api.catalog().open(&source.name, Some(source.number)).await {
-        Ok(version) if layout.is_none() => version.schema.dims,
+        Ok(version) if layout.is_none() || keeps_axes(&stages[..=stage], own) => {
+            version.schema.dims
+        }
         // A job goes on reading a source that has been purged.
         _ => (0..stages[stage].output.rank()).map(|axis| format!("dim_{axis}")).collect(),
     }
+}
+
+/// Whether the last of some stages has a source's cells in their own places, however it cuts them.
+fn keeps_axes(stages: &[Stage], source: usize) -> bool {
+    let mut kept = vec![Stored::Source(source)];
+    for (place, stage) in stages.iter().enumerate() {
+        let takes = |action: &Action, array: Stored| match action {
+            Action::Gather(gather) => *gather == Gather::in_place(array, stage.output.rank()),
+            action => *action == Action::Read(array),
+        };
+        let mut operators = stage.formula().into_iter().flat_map(|formula| &formula.operators);
+        if operators.any(|operator| kept.iter().any(|&array| takes(&operator.action, array))) {
+            kept.push(Stored::Stage(place));
+        }
+    }
+    kept.contains(&Stored::Stage(stages.len() - 1))
 }
 
 /// Where a job's time went: queued, in each stage and phase, and on its slowest nodes.

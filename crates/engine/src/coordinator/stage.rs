@@ -156,6 +156,8 @@ impl<'a> StageDriver<'a> {
         driver.budget.note_progress(run, tally.headway());
         driver.costs.account.add(Counter::Substitutes, tally.substitutes);
         tally.late_nodes().for_each(|peer| driver.costs.times.hear(peer, true));
+        let first_workers = tally.workers().filter(|peer| placed.contains(&peer.id));
+        first_workers.for_each(|peer| driver.costs.times.note_if_unheard(peer));
         let (mut outvoted, mut has_dissent_over_totals) =
             (tally.outvoted(), tally.has_dissent_over_totals());
         // Only a formula's refusals are arithmetic. An import's may be a matter of one node's files.

@@ -44,6 +44,13 @@ impl Times {
         (node.latest, node.is_down) = (now, is_down);
     }
 
+    /// Counts a worker as silent if the others have finished its tasks before its first report.
+    pub fn note_if_unheard(&mut self, peer: &Peer) {
+        if !self.nodes.contains_key(&peer.id) {
+            self.hear(peer, true);
+        }
+    }
+
     pub fn timing(&self, reports: &BTreeMap<(RunId, NodeId), Report>) -> Timing {
         let (now, micros) = (Instant::now(), |time: Duration| time.as_micros() as u64);
         let ends = self.runs.values().skip(1).chain([&now]);
