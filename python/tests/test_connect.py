@@ -103,7 +103,7 @@ def test_dots_do_not_lead_to_another_route(client: halocline.Client, name: str) 
             call(name)
 
 
-@pytest.mark.parametrize("mebibytes", [3, 40])
+@pytest.mark.parametrize("mebibytes", [91, 128])
 def test_a_refusal_is_heard_before_the_request_is_all_sent(
     client: halocline.Client, mebibytes: int
 ) -> None:

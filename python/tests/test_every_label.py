@@ -95,7 +95,7 @@ MEASURING: dict[str, tuple[Call, int]] = {
 }
 #: Those that have tests of their own below, and those that never meet a label.
 OTHERS = """interp transform coordinate idxmax idxmin cumidxmax cumidxmin coarsen pad
-    cumsum cummax cummin cumprod rolling_exp smooth stencil regrid open recall expect size run"""
+    cumsum cummax cummin cumprod rolling_exp smooth stencil regrid open recall expect size run dot"""
 
 
 @pytest.fixture(scope="module", params=list(LABELS))
