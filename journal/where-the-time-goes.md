@@ -137,3 +137,70 @@ These are the shares of all cores' time until 90% had finished writing, in the s
 ## With the second scheduler
 
 **The question.** The rig has equal hosts, and cannot show a tail among hundreds. Does the scheduler that charges a move's cores end within 1.3 times the median machine, and who is last? Where do a mean, a smoothing and small jobs stand, which have not run at full size since 0.5.0?
+
+**The answer.** A cumsum takes 7.9 s, where 0.5.0 takes 18.2 on the same machines. That is 2.4 times the limit, and 1.3 to 1.4 times the median machine. **A smoothing and a mean are still far off.**
+
+The limit of 3.2 s still uses the rates of the first table. These machines were quicker: 0.5.0 used a third less CPU on them, and a job's own survey found disks of 2,352 MB/s and links of 274. **With those rates the limit is 2.4 s, and the cumsum takes 3.3 limits.**
+Only 0.5.0's binary was built with link-time optimisation. In the tables, every machine compared a sample with the reference: 0.03% to 0.18% of each output, and all exact.
+
+### The first sitting
+
+The build was a20048ef's scheduler on the faster kernels of 5e86a2c7. No other build ran beside it.
+
+| Job | Took | Writing | Substitutes | Hedges | CPU s/GiB |
+|---|---|---|---|---|---|
+| cumsum, the first | 26.3 | 12.9 / 16.8 / 25.3 | 469 | 62,008 | 3.1 |
+| cumsum | 16.4 | 6.3 / 8.3 / 14.7 | 229 | 14,416 | 2.2 |
+| cumsum | 10.2 | 6.4 / 7.7 / 9.7 | 228 | 1,167 | 2.2 |
+| cumsum | 11.5 | 6.9 / 8.4 / 11.1 | 227 | 4,547 | 2.2 |
+| cumsum | 14.7 | 6.6 / 8.6 / 13.5 | 223 | 7,181 | 2.2 |
+| cummax | 17.4 | 6.5 / 8.2 / 16.4 | 169 | 2,577 | 2.6 |
+| smooth | 43.0 | 21.3 / 27.1 / 42.4 | 385 | 149,877 | 5.8 |
+
+The time followed the hedges. Borrowers [asked all three lenders](late-votes.md) if all were slow, tasks changed hands as the estimate of the links sank, and the running maximum's loop had lost its vectors. A mean took 12.8 and 13.4 s.
+
+### The second sitting
+
+The build had the code of d3bcb0aa, which mends those and has twice the shards. These were other machines. Rows are in the order in which they ran.
+
+| Job | Build | Took | Writing | Substitutes | Hedges | CPU s/GiB | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| cumsum | 0.5.0 | 22.3 | 7.1 / 12.2 / 22.2 | 13 | 0 | 2.5 | A slower machine, and two that waited |
+| cumsum | New | **7.4** | 5.6 / 6.4 / 7.2 | 457 | 0 | 1.7 | More work: they had borrowed 0.3 and 0.7 GB |
+| cumsum | 0.5.0 | 16.7 | 4.8 / 7.5 / 16.3 | 0 | 0 | 2.0 | Slower machines: hosts took half of their cores |
+| cumsum | New | **8.0** | 6.0 / 6.7 / 7.6 | 501 | 1 | 1.8 | Two borrowers, and a slower machine |
+| cumsum | 0.5.0 | 16.6 | 5.1 / 7.7 / 16.1 | 0 | 0 | 2.0 | Slower machines |
+| cumsum | New | **7.9** | 5.8 / 6.6 / 7.4 | 481 | 34 | 1.7 | Two slower machines, and a borrower |
+| cumsum | 0.5.0 | 19.7 | 5.3 / 8.0 / 19.1 | 0 | 0 | 2.1 | Slower machines |
+| cumsum | New | **7.9** | 5.6 / 6.7 / 7.6 | 472 | 1 | 1.7 | |
+| ffill | 0.5.0 | 23.2 | 7.4 / 16.1 / 21.2 | 68 | 0 | 2.3 | A slower machine, and two that waited |
+| cumsum, two killed at 3 s | New | **8.7** | 6.2 / 7.0 / 7.9 | 545 | 1 | 1.8 | A slower machine, and two borrowers |
+| smooth | New | 30.3 | 14.6 / 16.8 / 29.8 | 326 | 1,600 | 3.9 | Slower machines, which kept their work |
+
+These are the shares of all cores' time until 90% had finished writing.
+
+| | Computing | Messages | Other threads | Tunnels and the kernel | Taken by the host | Idle | The disk was busy |
+|---|---|---|---|---|---|---|---|
+| cumsum, 0.5.0, 16.6 s | 29% | 6% | 12% | 4% | 6% | 43% | 42% |
+| cumsum, new, 7.9 s | 29% | 10% | 11% | 16% | 10% | 24% | 50% |
+| smooth, new | 20% | 11% | 12% | 22% | 10% | 26% | 44% |
+
+The rest are single runs. The disks had no room for a fill's output beside two sources, so 0.5.0's source was purged first, and its smoothing and running maximum did not run.
+
+| | New | 0.5.0 | Method |
+|---|---|---|---|
+| ffill | 8.5 s | 23.2 s | `halocline bench`, cold, with its twelve boxes checked |
+| cummax | 6.0 s | | The same |
+| mean over time | 16.2 s | 25.6 s | Not made cold, and not checked |
+| cumsum of 1% of the map | 1.9 s | 8.6 s in the first table | The same |
+| Small jobs alone: typical; slowest 1% | 0.29; 0.78 s | 0.56; 2.3 s in the first table | 100 jobs |
+| The same beside a cumsum, which took 10.1 s | 0.46; 0.88 s | 0.74; 5.0 s in the first table | 107 jobs |
+
+### What follows
+
+1. **Relief now costs the median machine.** It sends 100 GB and moves 7% of the tasks. Messages and tunnels take 26% of the cores where 0.5.0's take 10%, so the median machine ends at 5.8 s against 5.1, with less to compute.
+   The tail after 90% is about a second. What is left is cheaper borrowing, and dealing bytes evenly so that less must move: in the first sitting the fullest machine had 1.27 times the median's.
+2. **A smoothing's median machine takes 2.5 times a cumsum's,** with a third of the cores on messages and tunnels, and its slow machines are hardly relieved. Its halos, not its cells, are the cost.
+3. **A mean is slower than a cumsum,** although it writes nothing, and it was slower here than in the first sitting. That was not traced.
+
+One sitting's first twelve minutes were lost, because the keys' permission to found a cluster had run out after an hour. `versus` also restarts a killed node from its own folder, so the secrets' path must be absolute.
