@@ -94,8 +94,8 @@ MEASURING: dict[str, tuple[Call, int]] = {
     "polyfit positions": (detrended, 0),
 }
 #: Those that have tests of their own below, and those that never meet a label.
-OTHERS = """interp transform coordinate idxmax idxmin cumidxmax cumidxmin coarsen pad
-    cumsum cummax cummin cumprod rolling_exp smooth stencil regrid open recall expect size run dot"""
+OTHERS = """interp transform coordinate idxmax idxmin cumidxmax cumidxmin coarsen pad dot
+    cumsum cummax cummin cumprod rolling_exp smooth stencil regrid open recall expect size run"""
 
 
 @pytest.fixture(scope="module", params=list(LABELS))
