@@ -5,6 +5,7 @@ import functools
 import itertools
 import math
 import operator
+import sys
 import warnings
 from typing import NamedTuple
 
@@ -19,6 +20,9 @@ pytestmark = NEWEST
 LIMITS = {"low": 0.5, "high": 4, "note": object()}
 TABLE = np.array([[1.5, 2.5], [3.5, 4.5]])
 COUNTS = collections.defaultdict(int)
+PARAMETERS = np.array(
+    [(0.3, 4, (0.1, 2.5))], [("rate", "f4"), ("days", "i2"), ("weights", "f8", 2)]
+)[0]
 FUNCTIONS = []
 
 
@@ -38,6 +42,11 @@ def bucket(rain, demand):
         soil -= demand[day] * min(soil / 10.3, 1.0)
         out[day] = soil = max(soil, 0)
     return out
+
+
+@case
+def parameters_in_a_record(x, y, given=PARAMETERS):
+    return x[: given["days"]] * given["rate"], y[:2] * given["weights"]
 
 
 @case
@@ -579,6 +588,20 @@ def test_a_file_that_changed_after_its_import_is_refused(tmp_path):
     exec(compile("def double(x):\n    return x * 2\n", path, "exec"), names)
     with pytest.raises(halocline.Unsupported, match="has changed since it was defined"):
         run(names["double"], np.ones(2))
+
+
+def test_an_exit_fails_only_its_line_and_is_no_exception():
+    def checked(pressure):
+        try:
+            if pressure < 0:
+                sys.exit(f"a pressure of {pressure}")
+        except Exception:
+            return 0
+        return pressure + 1
+
+    assert run(checked, np.array([2.0]))[0] == 3
+    with pytest.raises(halocline.Invalid, match=r"checked, line \d+: SystemExit: a pressure of -2"):
+        run(checked, np.array([2.0, -2.0]))
 
 
 def test_an_integer_that_python_would_let_grow_fails():

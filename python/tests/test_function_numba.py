@@ -64,6 +64,16 @@ def test_compiled_functions_give_numbas_bits(numba, function, dtype):
     assert_as_in_python(numba.njit(function), x, y, checks_types=False)
 
 
+def test_a_records_fields_are_also_attributes(numba):
+    given = np.array([(0.3, 4)], [("rate", "f4"), ("size", "i2")])[0]
+
+    @numba.njit
+    def model(x, given):
+        return x[: given.size] * given["rate"]
+
+    assert_as_in_python(lambda x: model(x, given), series(np.float32))
+
+
 def test_ufuncs_take_whole_arrays(numba):
     @numba.njit
     def warmer(t):

@@ -48,6 +48,8 @@ def attribute(owner: Value, name: str) -> Value:
             return getattr(owner, name)
     elif isinstance(owner, Range) and name in vars(owner):
         return integer(getattr(owner, name))
+    elif emit.rules().is_numba and name in _fields(owner):
+        return values.lifted(owner[name])
     elif not isinstance(
         owner, Outer | arrays.OuterIndex | Range | Items | Message | Method | values.Text
     ):
@@ -57,6 +59,11 @@ def attribute(owner: Value, name: str) -> Value:
             emit.fail(AttributeError, str(cause))
         return values.lifted(found)
     return emit.refuse(f"on the cluster, {values.described(owner)} has no {name}", "Do without it")
+
+
+def _fields(value: Value) -> tuple[str, ...]:
+    """Those of one item of a structured array, such as a model's parameters."""
+    return value.dtype.names or () if isinstance(value, np.void) else ()
 
 
 def _of_array(owner: Array | Number, name: str) -> Value:
@@ -100,6 +107,10 @@ def get(owner: Value, key: Value, name: str) -> Value:
         if (known := values.fixed(key, "a dict's key")) not in owner:
             emit.fail(KeyError, repr(known))
         return owner[known]
+    if fields := _fields(owner):
+        if (field := values.fixed(key, "a record's field")) not in fields:
+            emit.refuse(f"the record has no field {field!r}", f"Use one of {', '.join(fields)}")
+        return values.lifted(owner[field])
     if owner is np.r_:
         return calls.call(versions.named("numpy.r_[]"), key if isinstance(key, tuple) else [key])
     listed = sequences.listed(owner)

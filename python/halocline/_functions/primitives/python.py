@@ -299,6 +299,11 @@ def _format(text: str, *given: Value, **options: Value) -> Message:
     return Message.of([text, *(part for it in (*given, *options.values()) for part in (" ", it))])
 
 
+@primitive("sys.exit")
+def _exit(status: Value = UNSET, /) -> None:
+    emit.fail(SystemExit, *(() if status is UNSET else Message.of([status]).parts))
+
+
 @primitive("warnings.warn")
 def _warn(*given: Value, **options: Value) -> None:
     """The cluster has nowhere to show a warning."""
