@@ -529,3 +529,27 @@ def test_transforms_of_any_length_agree_with_numpys(length):
 def test_kendalls_tau_of_long_lines_agrees_with_scipys():
     x, y = (series(float, 3, 300, seed, gaps=False) for seed in (0, 1))
     assert_as_in_python(lambda x, y: tuple(stats.kendalltau(x, y)), x, y, tolerance=1000)
+
+
+@pytest.mark.parametrize("shape", [(40,), (1, 9), (13, 1), (17, 23), (5, 8, 7)], ids=str)
+def test_regions_and_distances_are_scipys(shape):
+    rank = len(shape)
+    spacings, askew = (0.3, 2.0, 1.1)[:rank], np.arange(3**rank).reshape((3,) * rank) % 2 == 0
+
+    def regions(cells):
+        mask = cells.reshape(shape)
+        return (
+            *ndimage.label(mask),
+            *ndimage.label(mask.T, ndimage.generate_binary_structure(rank, 2)),
+            *ndimage.label(mask, structure=askew),
+            ndimage.distance_transform_edt(mask),
+        )
+
+    def distances(cells):
+        mask = cells.reshape(shape)
+        return tuple(ndimage.distance_transform_edt(mask, it) for it in (spacings, 25))
+
+    cover = np.linspace(0, 1, 41)[:, None]
+    masks = np.random.default_rng(0).random((len(cover), math.prod(shape))) < cover
+    assert_as_in_python(regions, masks)
+    assert_as_in_python(distances, np.where(masks, np.nan, 0), tolerance=10)

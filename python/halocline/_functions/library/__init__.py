@@ -24,6 +24,7 @@ from . import (  # noqa: F401
     masked,
     order,
     reductions,
+    regions,
     special,
     statistics,
 )

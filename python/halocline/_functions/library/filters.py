@@ -218,16 +218,6 @@ def _medfilt(volume: Any, kernel_size: Any = 3) -> Any:
     return _median_filter(volume, kernel_size, mode="constant")
 
 
-@version("scipy.ndimage.label")
-def _label(input: Any) -> Any:
-    def runs(line: Any) -> Any:
-        is_set = np.asarray(line, bool)
-        starts = is_set & np.diff(is_set, prepend=False)
-        return np.int32(np.cumsum(starts) * is_set), int(starts.sum())
-
-    return _of_one_line(runs, input)
-
-
 @version("scipy.signal.argrelextrema")
 def _argrelextrema(data: Any, comparator: Any, *, order: Any = 1) -> Any:
     def extrema(line: Any) -> Any:
