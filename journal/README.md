@@ -2,7 +2,7 @@
 
 One file for each design decision: the problem, the options with their numbers, the choice, and the wrong guesses.
 Figures here belong to the commits that they name. The main ones are in [docs/performance.md](../docs/performance.md).
-Older entries also use older [words](../ARCHITECTURE.md#words): *keeper* for replica, *group* for replica set, *stand-in* for substitute,
+Older entries also use older [words](../docs/internals/tour.md#words): *keeper* for replica, *group* for replica set, *stand-in* for substitute,
 *page* for manifest, *order* for assignment, and *rim* for boundary.
 The testers, reviewers and developers that entries name were all language models.
 
