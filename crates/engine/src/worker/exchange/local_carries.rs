@@ -4,6 +4,8 @@
 //! to keep its cores busy makes each column's bricks in turn, and each brick hands its total to the
 //! next. That needs no summary and no message. A column that begins partway, as after a restart, gets the totals
 //! so far from the [tree](super::tree). After a brick that fails, each asks the tree for its carry. Both give the same bits.
+//!
+//! A user's step with states is handed on in the same way. Its total is the next brick's seed.
 
 use std::{collections::BTreeMap, mem, sync::Arc};
 
@@ -44,9 +46,11 @@ pub struct LocalCarries {
     reverse: bool,
     /// The scans that go along time in that direction.
     scans: Vec<usize>,
+    /// Whether that is one step with states.
+    has_states: bool,
     /// By the brick that will send them.
     handovers: Mutex<BTreeMap<BrickId, oneshot::Receiver<Handover>>>,
-    /// For each brick that has its turn, the carry of each scan.
+    /// For each brick that has its turn, the carry of each scan, or the seed of a step with states.
     carries: Mutex<BTreeMap<BrickId, BTreeMap<usize, Partial>>>,
 }
 
@@ -60,11 +64,12 @@ pub struct ColumnTurn<'a> {
 
 impl LocalCarries {
     /// None unless the formula scans along time, and this node has well over a whole column for each core.
-    /// With fewer, going through each column in turn would leave cores idle.
+    /// With fewer, going through each column in turn would leave cores idle. A step with states has no other way.
     pub fn of(context: &Arc<Context>, plan: &Arc<FormulaPlan>) -> Option<Self> {
         let (layout, time) = (plan.layout(), plan.time_axis());
         let direction = |operator: usize| match plan.operator(operator).action {
             Action::Scan(scan) if scan.axis == time => Some(scan.reverse),
+            Action::Recur(ref recur) if recur.axis == time => Some(false),
             _ => None,
         };
         let operators = plan.formula().in_pass(&[plan.root()]);
@@ -76,14 +81,17 @@ impl LocalCarries {
         let columns = layout.positions(cells).with(time, 0..1).cells();
         let copies = columns * u64::from(context.local.catalog.copies());
         let needed = (3 * context.local.workers().cores() / 2 + 3) * context.routes.nodes().len();
-        let has_enough = layout.deals_columns() && copies >= needed as u64;
-        if !has_enough || cuts[time].pieces() > 1 || cross_section > MOST_CELLS {
+        let has_states =
+            operators.iter().any(|&it| matches!(plan.operator(it).action, Action::Recur(_)));
+        let suits = has_states || (copies >= needed as u64 && cuts[time].pieces() == 1);
+        if !layout.deals_columns() || !suits || cross_section > MOST_CELLS {
             return None;
         }
         Some(Self {
             context: context.clone(),
             plan: plan.clone(),
             reverse,
+            has_states,
             scans: operators.into_iter().filter(|&it| direction(it) == Some(reverse)).collect(),
             handovers: Mutex::default(),
             carries: Mutex::default(),
@@ -101,7 +109,7 @@ impl LocalCarries {
         });
     }
 
-    /// A scan's carry, if the brick has its turn and all the totals before it were found here.
+    /// A scan's carry or its seed, if the brick has its turn and all the totals before it were found here.
     pub fn carry(&self, operator: usize, brick: BrickId) -> Option<Partial> {
         self.carries.lock().get(&brick)?.get(&operator).cloned()
     }
@@ -120,8 +128,9 @@ impl LocalCarries {
             self.handovers.lock().insert(brick, handover);
         }
         let mut turn = ColumnTurn { owner: self, brick, before: BTreeMap::new(), next: Some(next) };
-        let has_carry =
-            |&scan: &usize| plan.column(scan, brick).is_ok_and(|it| it.has_carry(it.leaf()));
+        let has_carry = |&scan: &usize| {
+            plan.column(scan, brick).is_ok_and(|it| it.has_carry(it.leaf()) || it.seed().is_some())
+        };
         if !self.scans.iter().any(has_carry) {
             return Some(turn);
         }
@@ -133,6 +142,7 @@ impl LocalCarries {
         let Handover { mut before, own } = match handover {
             Some(handover) => handover.await.ok()?,
             None if is_last => return None,
+            None if self.has_states => return Some(turn),
             None => {
                 let totals = try_join_all(self.scans.iter().copied().map(fetched)).await.ok()?;
                 Handover {
@@ -143,6 +153,10 @@ impl LocalCarries {
         };
         for PromisedTotal { operator, lanes, .. } in own {
             let total = partials::with_proof(operator, previous, Partial::of(lanes.await.ok()?));
+            if self.has_states {
+                self.carries.lock().insert(brick, BTreeMap::from([(operator, total)]));
+                return Some(turn);
+            }
             before.entry(operator).or_default().add_leaf(position[time], total);
         }
         let (context, plan) = (self.context.clone(), plan.clone());

@@ -50,10 +50,11 @@ impl<'a> ScanOperator<'a> {
             if may_wait && fetch == HaloFetch::Later { Asker::Rerun } else { Asker::Inputs };
         let tree = ColumnTree::new(self.exchange, tree)?;
         let asking = must_ask.then(|| tree.ask(Term::Carry(column.leaf()), asker));
-        let seeding = column.seed().map(|before| tree.seed(before));
+        let seeding = column.seed().filter(|_| local.is_none()).map(|before| tree.seed(before));
         let (asked, seed) = join(OptionFuture::from(asking), OptionFuture::from(seeding)).await;
         let (asked, seed) = (asked.transpose()?, seed.transpose()?);
-        let carry = asked.or(local);
+        let (carry, seed) =
+            if column.seed().is_some() { (asked, seed.or(local)) } else { (asked.or(local), None) };
         assert_eq!(carry.is_some(), column.has_carry(column.leaf()));
         if carry.is_some() {
             context.local.platform.host.reached("carry.received");
