@@ -25,6 +25,9 @@ pub struct Run {
     pub memory_bytes: u64,
     /// About the nanoseconds that a line takes, if it has no loop.
     pub cost: u64,
+    /// Whether it has one, so that nobody can tell how long it takes.
+    #[serde(default)]
+    pub loops: bool,
     /// What names a line that fails. They are no part of a reuse key.
     pub rulers: Vec<Ruler>,
 }

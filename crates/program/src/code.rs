@@ -111,6 +111,11 @@ impl Program {
         };
         self.instructions.iter().map(cost).sum::<u64>().div_ceil(10)
     }
+
+    /// Whether a line may go through any instruction more than once.
+    pub fn loops(&self) -> bool {
+        self.instructions.iter().any(|it| matches!(it, Instruction::Repeat { .. }))
+    }
 }
 
 /// A register of numbers.

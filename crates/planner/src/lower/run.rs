@@ -433,7 +433,8 @@ impl Call<'_> {
         let memory_bytes = interpreter.memory_bytes() + BYTES_TO_VERIFY * program.len() as u64;
         let (key, cost, outputs) =
             (self.program.key(), self.program.cost(), vec![self.step.output]);
-        Ok(Run { program, key, sizes, outputs, lanes, memory_bytes, cost, rulers })
+        let loops = self.program.loops();
+        Ok(Run { program, key, sizes, outputs, lanes, memory_bytes, cost, loops, rulers })
     }
 }
 

@@ -5,15 +5,17 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
+use fastrand::Rng;
 use halocline_catalog::JobState;
 use halocline_core::ErrorKind;
+use halocline_reference::Array;
 use halocline_sim::{Cluster, Setup, suspects};
 use serde_json::{Value, json};
 
-use crate::{committed, derive, on_reached, play};
+use crate::{SECOND, committed, derive, on_reached, play};
 
 /// It counts to `turns` for each cell or line, and then fails unless the first value is under `most`.
-fn counting(dims: &[&str], turns: u64, most: f64) -> Value {
+pub fn counting(dims: &[&str], turns: u64, most: f64) -> Value {
     let first = json!(["load", ["input", 0], ["int64", 0]]);
     json!([{"op": "run", "program": {
         "dims": dims,
@@ -70,6 +72,38 @@ fn a_step_with_states_ends_as_it_should_if_two_nodes_are_lost_while_states_are_h
                 .for_each(|it| cluster.boot(it));
         });
     }
+}
+
+#[test]
+fn a_node_that_has_whole_columns_hands_its_own_states_on() {
+    let mut setup = Setup::new(0);
+    setup.settings.brick_bytes = Some(16 << 10);
+    let cluster = Cluster::new(setup);
+    play(&cluster, async |client, _| {
+        let mut rng = Rng::with_seed(1);
+        let cells = (0..1850 * 16 * 24).flat_map(|_| rng.f64().to_le_bytes()).collect();
+        let years =
+            Array::from_bytes(&["time", "y", "x"], "float64", &[1850, 16, 24], &[100, 4, 4], cells)
+                .unwrap();
+        let source = committed(client, client.upload("c", years).await).await.0;
+        assert!(source.layout.deals_columns());
+        let asked = Arc::new(AtomicU64::new(0));
+        let count = asked.clone();
+        on_reached(&cluster, move |_, point| {
+            count.fetch_add((point == "total.before_send").into(), Relaxed);
+        });
+        client.never_reuse();
+        derive(client, &source, &recurring(1, f64::MAX)).await;
+        assert_eq!(asked.load(Relaxed), 0);
+
+        // Those that take over a column partway get its states from the others.
+        let job = client.derive(&source, &recurring(2, f64::MAX), "b").await.unwrap();
+        cluster.sleep(SECOND / 10).await;
+        [1, 4].iter().for_each(|&node| cluster.machines[node].crash());
+        committed(client, job).await;
+        assert!(suspects(client).await.is_empty());
+        [1, 4].iter().for_each(|&node| cluster.boot(node));
+    });
 }
 
 #[test]

@@ -9,8 +9,9 @@ use futures::{
 use halocline_catalog::{Job, Version};
 use halocline_engine::Progress;
 use halocline_sim::{Client, Cluster, Setup};
+use serde_json::Value;
 
-use crate::{SECOND, committed, cumsum, play, voters};
+use crate::{SECOND, committed, cumsum, play, programs::counting, voters};
 
 const JOBS: usize = 40;
 
@@ -22,8 +23,12 @@ async fn progress(cluster: &Cluster, job: &Job) -> Progress {
 
 /// Submits jobs that take seconds. Some must start, and the rest be told their places.
 async fn flood(client: &Client<'_>, source: &Version) -> Vec<Job> {
-    let (cluster, steps) = (client.cluster, cumsum());
-    let submit = async |_| client.derive(source, &steps, "b").await.unwrap();
+    flood_with(client, source, &cumsum()).await
+}
+
+async fn flood_with(client: &Client<'_>, source: &Version, steps: &Value) -> Vec<Job> {
+    let cluster = client.cluster;
+    let submit = async |_| client.derive(source, steps, "b").await.unwrap();
     let jobs = join_all((0..JOBS).map(submit)).await;
     cluster.sleep(SECOND).await;
     let seen = join_all(jobs.iter().map(|job| progress(cluster, job))).await;
@@ -44,6 +49,20 @@ fn waiting_jobs_are_shown_their_places_and_spend_no_attempts() {
         for job in flood(client, &source).await {
             let (_, job) = committed(client, job).await;
             assert_eq!((job.fence, job.attempts.spent), (1, 0));
+        }
+    });
+}
+
+#[test]
+fn a_small_job_does_not_queue_behind_functions_with_loops() {
+    let cluster = slow_cluster();
+    play(&cluster, async |client, source| {
+        let jobs = flood_with(client, &source, &counting(&["time"], 10, 2.0)).await;
+        let small = client.derive(&source, &cumsum(), "c").await.unwrap();
+        let seconds = committed(client, small).await.1.stats.seconds;
+        assert!(seconds.get("queue").is_none_or(|&it| it < 0.1), "{seconds:?}");
+        for job in jobs {
+            committed(client, job).await;
         }
     });
 }

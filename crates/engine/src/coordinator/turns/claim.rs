@@ -1,7 +1,7 @@
 //! What a job asks of the cluster's nodes.
 
 use halocline_catalog::Job;
-use halocline_core::Placement;
+use halocline_core::{Placement, Stage};
 use postcard::ser_flavors::Size;
 
 use crate::{
@@ -15,6 +15,8 @@ pub const ROOM: u32 = 1 << 16;
 pub const USERS_ROOM: u32 = ROOM / 4 * 3;
 /// The line of the jobs whose programs are large enough for their memory to limit them.
 pub const HEAVY_LINE: u8 = u8::MAX;
+/// Jobs whose functions have loops may take any time, so they have lines of their own from here on.
+const LOOPING_LINES: u8 = 32;
 /// The first line is for jobs with less than this on each node, and each next one for eight times more.
 const FIRST_LINE_BYTES: u64 = 16 << 20;
 /// A job on more nodes than this counts as being on all, which keeps its claim short.
@@ -40,9 +42,11 @@ pub fn of(local: &LocalNode, job: &Job, placement: Option<&Placement>) -> Claim 
     let program = postcard::serialize_with_flavor::<_, _, usize>(stages, Size::default());
     let memory = PROGRAM_COPIES * program.expect("plain data always serialises") as u64;
     let of_memory = memory * u64::from(ROOM) / (local.settings.memory_bytes / 4).max(64 << 20);
+    let mut operators = stages.iter().filter_map(Stage::formula).flat_map(|it| &it.operators);
+    let loops = operators.any(|it| it.run().is_some_and(|run| run.loops));
     let (line, part) = match of_memory.min(USERS_ROOM.into()) as u32 {
         part if part > even_part => (HEAVY_LINE, part),
-        _ => (size(work), even_part),
+        _ => (size(work) + u8::from(loops) * LOOPING_LINES, even_part),
     };
     let named = nodes.filter(|nodes| nodes.len() <= MOST_NAMED_NODES);
     Claim {
