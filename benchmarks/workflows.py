@@ -165,6 +165,13 @@ CASES: dict[str, tuple[dict[str, int], dict[str, int], Callable[[Any], Any]]] = 
 }
 
 
+def clocks_of(cluster: Path) -> list[int]:
+    """The CPU clocks of this process and of the nodes."""
+    nodes = json.loads((cluster / "cluster.json").read_text())["nodes"]
+    # This is how Linux's `clock_getcpuclockid` numbers a process's clock.
+    return [time.CLOCK_PROCESS_CPUTIME_ID, *(~node["pid"] << 3 | 2 for node in nodes)]
+
+
 def timed(work: Callable[[], object], clocks: list[int]) -> tuple[float, float]:
     """Its seconds, and the CPU seconds of this process and of the nodes."""
     start, used = time.perf_counter(), sum(map(time.clock_gettime, clocks))
@@ -208,9 +215,7 @@ def main() -> None:
     options = parser.parse_args()
     warnings.simplefilter("ignore")
     dask.config.set(num_workers=options.threads)
-    nodes = json.loads((options.cluster / "cluster.json").read_text())["nodes"]
-    # This is how Linux's `clock_getcpuclockid` numbers a process's clock.
-    clocks = [time.CLOCK_PROCESS_CPUTIME_ID, *(~node["pid"] << 3 | 2 for node in nodes)]
+    clocks = clocks_of(options.cluster)
     print("Seconds: Halocline | Dask | and then CPU seconds: Halocline | Dask")
     with halocline.connect(options.cluster) as client, tempfile.TemporaryDirectory() as folder:
         for name in options.cases:

@@ -96,6 +96,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Shared reading](shared-reading.md) | One voter reads each stretch for all three, as far as the links allow |
 | [Halos without a second reading](rims.md) | Stored rims |
 | [Folds and joined faces](seams.md) | A window is a list of real boxes |
+| [Repeated stencils](cascades.md) | One operator, which gathers its own margin |
 | [Wide halos and long windows](wide-halos.md) | A layout for the one stage, and margins from stored tiles |
 | [Scans without a second reading](loaded-bricks.md) | A brick is loaded once, for its total and its output |
 | [Jobs on one source](convoys.md) | A convoy did not pay, and was removed |

@@ -35,11 +35,10 @@ The fold's sums were checked on a real ORCA2 field of 148 by 180: its last row e
 ## A roll as a halo
 
 Lowering each short `roll` to a periodic shift was part of the commit that added seams (`git log -S as_shift` finds it), and was taken out again. A sum of six rolls under a quantile had been three stages, since gathers fuse. As stencils they were stored one by one, in eight.
-The choice belongs to the cutting of stages, which knows what follows a roll. Until then, `shift` with periodic seams is the cheap form.
+[Repeated stencils](cascades.md) has the second try, in which a move looks through a roll.
 
 ## What is left
 
 - A stencil across a fold or faces has not been timed against a periodic one.
-- Weights that vary by cell, over many steps, have no step of their own.
-- A stencil with seams joins no stack, so a chain of them has an exchange for each.
+- A stencil with seams joins no stack, so a chain that is too short for a cascade has an exchange for each.
 - A fold's pivot is a T or an F point in the north. Oceananigans' U pivot, and xgcm's positions `outer` and `inner`, are not offered.

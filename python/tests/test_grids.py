@@ -12,7 +12,7 @@ from needs import NEWEST
 from support import fresh
 
 PAGE = (Path(__file__).parents[2] / "docs" / "grids.md").read_text()
-PERIODIC, TRIPOLAR, FACES = re.findall(r"```python\n(.*?)```", PAGE, re.DOTALL)
+PERIODIC, TRIPOLAR, FACES, FILTER = re.findall(r"```python\n(.*?)```", PAGE, re.DOTALL)
 RNG = np.random.default_rng(8)
 CUBE = {
     0: {"X": ((3, "X", False), (1, "X", False)), "Y": ((4, "Y", False), (5, "Y", False))},
@@ -136,3 +136,37 @@ def test_edges_that_do_not_fit_are_refused(faces, step, message):
 @pytest.fixture(scope="module")
 def faces(client):
     return put(client, np.ones((6, 5, 5)), ["face", "j", "i"], i=[0.0, 1, 3, 4, 5])
+
+
+def filter_by_hand(sst, wet, dxe, dye, dxn, dyn, area, p, s_max):
+    def beyond(cells):
+        return np.concatenate([cells[..., 1:, :], cells[..., -1:, ::-1]], axis=-2)
+
+    east, north = wet * np.roll(wet, -1, -1) * dye / dxe, wet * beyond(wet) * dxn / dyn
+
+    def step(f):
+        known = np.nan_to_num(f)
+        u, v = (np.roll(known, -1, -1) - known) * east, (beyond(known) - known) * north
+        south = np.pad(v, ((0, 0), (1, 0), (0, 0)))[:, :-1]
+        return -f - 2 / s_max * ((u - np.roll(u, 1, -1) + v - south) / area)
+
+    before, now = sst, step(sst)
+    filtered = p[0] * before + p[1] * now
+    for weight in p[2:]:
+        before, now = now, 2 * step(now) - before
+        filtered = filtered + weight * now
+    return filtered
+
+
+@pytest.mark.parametrize(("shape", "steps"), [((5, 90, 140), 12), ((2, 40, 64), 60)])
+def test_a_filter_with_weights_by_cell(client, shape, steps):
+    maps = {it: RNG.uniform(1, 1.2, shape[1:]) for it in ("dxe", "dye", "dxn", "dyn", "area")}
+    maps["wet"] = (RNG.random(shape[1:]) > 0.1).astype("float32")
+    sst = np.where(maps["wet"], RNG.random(shape), np.nan).astype("float32")
+    stored = {
+        name: client.put(fresh(), xr.DataArray(it, dims=["y", "x"])) for name, it in maps.items()
+    }
+    stored["sst"] = client.put(fresh(), xr.DataArray(sst, dims=["time", "y", "x"]))
+    given = {"p": RNG.random(steps + 1).tolist(), "s_max": 12}
+    filtered = example(FILTER, **stored, **given)["filtered"]
+    np.testing.assert_array_equal(filtered.compute(), filter_by_hand(sst, **maps, **given))

@@ -5,8 +5,8 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blocks, Course, DType, Finer, Gather, Layout, LineKind, Lines, Link, Map, Product, Recur,
-    Reduce, Region, Run, Scan, Stencil, StencilKind, Table,
+    Blocks, Cascade, Course, DType, Finer, Gather, Layout, LineKind, Lines, Link, Map, Product,
+    Recur, Reduce, Region, Run, Scan, Stencil, StencilKind, Table,
 };
 
 /// Operations on one grid. An operator's cells are in that grid's coordinates, unless they go into
@@ -65,6 +65,8 @@ pub enum Action {
     Product(Product),
     /// A user's program, as a step with states along an axis.
     Recur(Recur),
+    /// Many small stencils and functions of cells. It gathers its own margin, and so exchanges nothing.
+    Cascade(Cascade),
 }
 
 impl Action {
@@ -189,6 +191,7 @@ impl Operator {
                 along(axis, if reverse { wanted.start..whole.end } else { whole.start..wanted.end })
             }
             Action::Stencil(stencil) => stencil.reads(&self.domain, &self.wanted),
+            Action::Cascade(cascade) => cascade.reads(&self.domain, &self.wanted),
             Action::Lines(lines) => lines.reads(&self.domain, &self.wanted),
             Action::Blocks(Blocks { windows, .. }) | Action::Product(Product { windows, .. }) => {
                 Finer(windows).reads(&self.domain, &self.wanted)

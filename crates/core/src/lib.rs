@@ -9,6 +9,7 @@
 
 mod blocks;
 mod canvas;
+mod cascade;
 mod counters;
 pub mod dataset;
 mod dtype;
@@ -52,6 +53,7 @@ mod weight;
 
 pub use blocks::{Blocks, Finer};
 pub use canvas::Canvas;
+pub use cascade::Cascade;
 pub use counters::{Combine, Counter, Counters};
 pub use dtype::DType;
 pub use error::{Error, ErrorKind, Result, clip};

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Action, Binning, Digest, Gather, Index, LayerAction, LineKind, Op, Result, Stage, Stencil,
-    StencilKind, Table, error, limits, strides,
+    Action, Binning, Digest, Gather, Index, Layer, LayerAction, LineKind, Op, Result, Stage,
+    Stencil, StencilKind, Table, error, limits, strides,
 };
 
 /// A list of at most this many bytes stays in its formula.
@@ -162,6 +162,7 @@ fn slots(action: &mut Action) -> Vec<Slot<'_>> {
         }
         Action::Reduce(reduce) => slots.extend(reduce.groups.as_mut().map(Slot::Groups)),
         Action::Stencil(stencil) => of_stencil(stencil, &mut slots),
+        Action::Cascade(cascade) => of_layers(&mut cascade.layers, &mut slots),
         Action::Lines(lines) => of_lines(&mut lines.kind, &mut slots),
         _ => {}
     }
@@ -174,14 +175,16 @@ fn of_stencil<'a>(stencil: &'a mut Stencil, slots: &mut Vec<Slot<'a>>) {
             slots.push(Slot::Floats(coordinate));
         }
         StencilKind::Joined(joined) => of_stencil(&mut Arc::make_mut(joined).stencil, slots),
-        StencilKind::Stack(layers) => {
-            for layer in Arc::make_mut(layers) {
-                if let LayerAction::Stencil(stencil) = &mut layer.action {
-                    of_stencil(stencil, slots);
-                }
-            }
-        }
+        StencilKind::Stack(layers) => of_layers(layers, slots),
         _ => {}
+    }
+}
+
+fn of_layers<'a>(layers: &'a mut Arc<[Layer]>, slots: &mut Vec<Slot<'a>>) {
+    for layer in Arc::make_mut(layers) {
+        if let LayerAction::Stencil(stencil) = &mut layer.action {
+            of_stencil(stencil, slots);
+        }
     }
 }
 

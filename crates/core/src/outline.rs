@@ -3,7 +3,8 @@
 //! The names are those under which the catalog stores a job, so they never change.
 
 use crate::{
-    Action, Digest, Function, Joined, LayerAction, Map, Operator, Reduce, Run, Stencil, StencilKind,
+    Action, Digest, Function, Joined, Layer, LayerAction, Map, Operator, Reduce, Run, Stencil,
+    StencilKind,
 };
 
 impl Operator {
@@ -45,6 +46,10 @@ impl Operator {
                 ..
             })
             | Action::Blocks(_) => Digest::by_names(&(&self.action, self.domain.start())),
+            Action::Cascade(cascade) => {
+                let edges = cascade.plane().into_iter().map(|axis| &self.domain.0[axis]);
+                Digest::by_names(&(&self.action, Vec::from_iter(edges)))
+            }
             action => Digest::by_names(action),
         };
         Digest::by_names(&(action, self.action.revision(), self.dtype))
@@ -59,6 +64,7 @@ impl Action {
             Self::Map(map) => map.revision(),
             Self::Chain(links) => links.iter().map(|link| link.map.revision()).sum(),
             Self::Stencil(stencil) => stencil.revision(),
+            Self::Cascade(cascade) => revision_of(&cascade.layers),
             Self::Read(_)
             | Self::Gather(_)
             | Self::Scan(_)
@@ -85,12 +91,16 @@ impl Stencil {
     fn revision(&self) -> u32 {
         match &self.kind {
             StencilKind::Interpolate { .. } => 2,
-            // Revisions only rise, so their sum rises with any of them.
-            StencilKind::Stack(layers) => layers.iter().fold(1, |sum, layer| match &layer.action {
-                LayerAction::Stencil(stencil) => sum + stencil.revision(),
-                LayerAction::Map(map) => sum + map.revision(),
-            }),
+            StencilKind::Stack(layers) => revision_of(layers),
             _ => 1,
         }
     }
+}
+
+/// Revisions only rise, so their sum rises with any of them.
+fn revision_of(layers: &[Layer]) -> u32 {
+    layers.iter().fold(1, |sum, layer| match &layer.action {
+        LayerAction::Stencil(stencil) => sum + stencil.revision(),
+        LayerAction::Map(map) => sum + map.revision(),
+    })
 }

@@ -28,6 +28,23 @@ pub struct Reach {
     pub periodic: bool,
 }
 
+impl Reach {
+    /// The smallest box that holds `wanted`, and all of `domain` that is within some reaches of it.
+    pub fn widen(reaches: &[Self], domain: &Region, wanted: &Region) -> Region {
+        let mut region = wanted.clone();
+        for &Self { axis, before, after, periodic } in reaches {
+            let (whole, wanted) = (&domain.0[axis], &wanted.0[axis]);
+            let room = (wanted.start - whole.start, whole.end - wanted.end);
+            region.0[axis] = if periodic && (room.0 < before || room.1 < after) {
+                whole.clone()
+            } else {
+                wanted.start - room.0.min(before)..wanted.end + room.1.min(after)
+            };
+        }
+        region
+    }
+}
+
 /// What a stencil computes. `docs/operations.md` defines each.
 #[allow(missing_docs)]
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -92,12 +109,12 @@ pub enum Compensation {
     Center,
 }
 
-/// One operation of a [`StencilKind::Stack`].
+/// One operation of a [`StencilKind::Stack`] or a [`Cascade`](crate::Cascade).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Layer {
     /// What it does.
     pub action: LayerAction,
-    /// 0 for the stack's input, and otherwise an earlier layer, counted from 1.
+    /// The inputs of the whole count from 0, and earlier layers follow them.
     pub inputs: Vec<usize>,
     /// The type of its cells.
     pub dtype: DType,
@@ -106,8 +123,8 @@ pub struct Layer {
 /// A layer's operation.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum LayerAction {
-    /// A smoothing, a gradient, a short rolling window or any weights. It wraps on each of its axes where a later layer that uses
-    /// it does.
+    /// In a stack it is a smoothing, a gradient, a short rolling window or any weights, and wraps on each of
+    /// its axes where a later layer that uses it does.
     Stencil(Stencil),
     /// One that cannot fail.
     Map(Map),
@@ -194,16 +211,7 @@ impl Stencil {
 
     /// The smallest box that holds `wanted`, and all of `domain` that it depends on.
     pub fn reads(&self, domain: &Region, wanted: &Region) -> Region {
-        let mut region = wanted.clone();
-        for &Reach { axis, before, after, periodic } in &self.reaches {
-            let (whole, wanted) = (&domain.0[axis], &wanted.0[axis]);
-            let room = (wanted.start - whole.start, whole.end - wanted.end);
-            region.0[axis] = if periodic && (room.0 < before || room.1 < after) {
-                whole.clone()
-            } else {
-                wanted.start - room.0.min(before)..wanted.end + room.1.min(after)
-            };
-        }
+        let mut region = Reach::widen(&self.reaches, domain, wanted);
         if let Some(Joined { plane, faces, .. }) = self.crossed_by(wanted) {
             for axis in plane.iter().map(|it| it.0).chain(faces.map(|it| it.0)) {
                 region.0[axis] = domain.0[axis].clone();

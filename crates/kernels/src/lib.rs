@@ -15,6 +15,7 @@
 
 mod blocks;
 mod buffer;
+mod cascade;
 mod float;
 mod gather;
 mod generate;
@@ -30,6 +31,7 @@ mod transpose;
 
 pub use blocks::BlockKernel;
 pub use buffer::Aligned;
+pub use cascade::CascadeKernel;
 pub use float::canonicalise;
 pub use gather::{gather, gather_some};
 pub use generate::Generator;

@@ -8,6 +8,7 @@ use halocline_kernels::{BlockKernel, ChainKernel, LineKernel, ProductKernel};
 
 use crate::{
     Halo, OnPause, Pass, ScanStart, Tile, TileSource,
+    cascade::Slices,
     maker::TileMaker,
     recur::Stepper,
     run::Runner,
@@ -204,6 +205,12 @@ impl Builder {
             (Action::Product(product), Input::Nothing) => {
                 let input = self.formula.input_of(operator).dtype;
                 TileMaker::Product(ProductKernel::new(product, input).into())
+            }
+            (Action::Cascade(cascade), Input::Nothing) => {
+                let on_pause = self.on_pause.clone();
+                TileMaker::Cascade(
+                    Slices::new(&self.formula, (this, cascade), cells, on_pause).into(),
+                )
             }
             (Action::Map(map), Input::Nothing) => TileMaker::Map(map.clone()),
             (Action::Chain(links), Input::Nothing) => {

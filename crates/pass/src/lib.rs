@@ -17,6 +17,7 @@
 //! `cargo run --release -p halocline-pass --example speed` times passes over tiles in memory.
 
 mod builder;
+mod cascade;
 mod joining;
 mod maker;
 mod pass;

@@ -13,6 +13,7 @@ use halocline_kernels::{BlockKernel, ChainKernel, LineKernel, ProductKernel};
 
 use crate::{
     FinishedScan, Tile, TileSource,
+    cascade::Slices,
     recur::Stepper,
     run::Runner,
     scan::{Lanes, Scanning},
@@ -29,6 +30,7 @@ pub enum TileMaker {
     Scan(Box<Lanes<Scanning>>),
     Recur(Box<Lanes<Stepper>>),
     Stencil(Box<Windows>),
+    Cascade(Box<Slices>),
     Lines {
         kernel: Box<LineKernel>,
         /// That of each input.
@@ -75,7 +77,8 @@ impl TileMaker {
                 ready!(source.read(position, &output.region, &mut output.cells))?;
                 output.packings = source.packings();
             }
-            Self::Gather => ready!(gather(operator, tables, output))?,
+            Self::Gather => ready!(gather(operator, tables, (&output.region, &mut output.cells)))?,
+            Self::Cascade(slices) => ready!(slices.make(operator, tables, output))?,
             Self::Map(map) => apply(map, operator, inputs, output)?,
             Self::Run(runner) => ready!(runner.make(operator, inputs, output))?,
             Self::Stencil(windows) => ready!(windows.make(operator, inputs, output))?,
@@ -119,19 +122,18 @@ impl TileMaker {
     }
 }
 
-fn gather(
+pub fn gather(
     operator: &Operator,
     tables: &mut BTreeMap<Stored, Table>,
-    output: &mut Tile,
+    to: (&Region, &mut [u8]),
 ) -> Poll<Result<()>> {
     let Action::Gather(gather) = &operator.action else { unreachable!("it is a gather") };
     match &gather.table {
         halocline_core::Table::Stored(stored) => {
             let table = tables.get_mut(stored).expect("the gather was given its table");
-            table.fill(gather, &output.region, &mut output.cells)
+            table.fill(gather, to.0, to.1)
         }
         halocline_core::Table::Constant(region, cells) => {
-            let to = (&output.region, &mut output.cells[..]);
             halocline_kernels::gather(&gather.indices, operator.dtype.size(), (region, cells), to);
             Poll::Ready(Ok(()))
         }

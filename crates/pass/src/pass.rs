@@ -69,12 +69,21 @@ impl Pass {
                 source.read_ahead(&mut reads.map(|step| step.position.clone()));
             }
         }
+        let of_steps =
+            schedule.steps.iter().filter(|it| it.kind == StepKind::Make).filter_map(|step| {
+                let Action::Gather(gather) = &formula.operators[step.operator].action else {
+                    return None;
+                };
+                Some((gather, extents[&step.operator].tiling.tile(&step.position)))
+            });
+        // A cascade gathers for itself, and is alone in its pass.
+        let of_cascade = makers.values().filter_map(|maker| match maker {
+            TileMaker::Cascade(slices) => Some(slices.fills()),
+            _ => None,
+        });
         let mut fills = BTreeMap::<_, Vec<_>>::new();
-        for step in schedule.steps.iter().filter(|it| it.kind == StepKind::Make) {
-            if let Action::Gather(gather) = &formula.operators[step.operator].action
-                && let halocline_core::Table::Stored(stored) = gather.table
-            {
-                let cells = extents[&step.operator].tiling.tile(&step.position);
+        for (gather, cells) in of_steps.chain(of_cascade.flatten()) {
+            if let halocline_core::Table::Stored(stored) = gather.table {
                 fills.entry(stored).or_default().push((gather, cells));
             }
         }
@@ -117,6 +126,7 @@ impl Pass {
                 TileMaker::Lines { kernel, types, .. } => {
                     memory.tiles += kernel.memory_bytes(types.len())
                 }
+                TileMaker::Cascade(slices) => memory.tiles += slices.memory_bytes(),
                 TileMaker::Chain(kernel) => memory.tiles += kernel.memory_bytes(),
                 TileMaker::Blocks(kernel) => {
                     memory.tiles +=
@@ -251,8 +261,10 @@ impl Pass {
         let maker = makers.get_mut(&step.operator).expect("the operator is in the pass");
         let made = maker.make(operator, &step.position, &inputs, output.as_mut(), tables)?;
         let Poll::Ready(finished) = made else {
-            (self.unfinished, self.is_paused) =
-                (output, matches!(maker, TileMaker::Run(_) | TileMaker::Stencil(_)));
+            (self.unfinished, self.is_paused) = (
+                output,
+                matches!(maker, TileMaker::Run(_) | TileMaker::Stencil(_) | TileMaker::Cascade(_)),
+            );
             return Poll::Pending;
         };
         self.finished.extend(finished);

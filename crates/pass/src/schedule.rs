@@ -257,7 +257,9 @@ impl Puller<'_> {
     fn make(&mut self, operator: usize, position: &[u64]) -> usize {
         let (this, extents) = (&self.work.formula.operators[operator], self.work.extents);
         let inputs = match &this.action {
-            Action::Read(_) | Action::Gather(_) | Action::Reduce(_) => Vec::new(),
+            Action::Read(_) | Action::Gather(_) | Action::Reduce(_) | Action::Cascade(_) => {
+                Vec::new()
+            }
             Action::Map(_)
             | Action::Chain(_)
             | Action::Run(_)

@@ -7,8 +7,8 @@ use std::{
 
 use bytes::Bytes;
 use halocline_core::{
-    Action, DType, Digest, Function, Gather, Index, Lists, Map, Operator, Region, Result, Scalar,
-    Stored, Table, ensure, error, limits,
+    Action, DType, Digest, Function, Gather, Index, Lists, Map, Operator, Reach, Region, Result,
+    Scalar, StencilKind, Stored, Table, ensure, error, limits,
 };
 
 use crate::{grids::Site, types::Weak};
@@ -20,6 +20,9 @@ const REPEATS: u64 = 4;
 /// those past which it makes none.
 const COPYING_NODES: [usize; 2] = [limits::HEAVY_NODES / 2, limits::NODES / 2];
 const SHORT_FORMULA: usize = 32;
+
+/// A chain of up to so many stencils is never a cascade.
+pub const SHALLOW: usize = 2;
 
 /// An operator's place in the graph. It comes after its inputs.
 pub type Id = usize;
@@ -37,6 +40,10 @@ pub struct Graph {
     pub sites: Vec<Site>,
     /// The step that first asked for each operator.
     pub steps: Vec<usize>,
+    /// For each cascade, those that asked for its layers.
+    pub inner_steps: BTreeMap<Id, BTreeSet<usize>>,
+    /// For each operator, the longest chain of stencils that ends there through functions of cells.
+    pub depths: Vec<usize>,
     /// Functions of cells that end a step which is not elementwise, such as `diff`.
     pub endings: BTreeSet<Id>,
     /// The step that is being lowered.
@@ -65,10 +72,43 @@ impl Graph {
         if self.endings.contains(&of) {
             self.endings.insert(id);
         }
+        if let Some(steps) = self.inner_steps.get(&of) {
+            self.inner_steps.insert(id, steps.clone());
+        }
+        self.push(operator, grid, self.steps[of]);
+        id
+    }
+
+    fn push(&mut self, operator: Operator, grid: Grid, step: usize) {
+        let below = operator.inputs.iter().map(|&input| self.depths[input]).max().unwrap_or(0);
+        self.depths.push(match operator.action {
+            Action::Stencil(_) => below + 1,
+            Action::Map(_) => below,
+            _ => 0,
+        });
         self.operators.push(operator);
         self.grids.push(grid);
-        self.steps.push(self.steps[of]);
-        id
+        self.steps.push(step);
+    }
+
+    /// For a short roll, the place that each cell takes on each axis.
+    fn as_roll(&self, id: Id) -> Option<Vec<Index>> {
+        let Operator { action: Action::Stencil(stencil), domain, .. } = &self.operators[id] else {
+            return None;
+        };
+        let (StencilKind::Shift { .. }, &[Reach { axis, before, after, periodic: true }]) =
+            (&stencil.kind, &stencil.reaches[..])
+        else {
+            return None;
+        };
+        let (start, len) = (domain.0[axis].start, domain.len(axis));
+        (self.depths[id] <= SHALLOW && len <= limits::LISTED_CELLS).then(|| {
+            let places = (0..len).map(|x| start + (x + len + after - before) % len).collect();
+            let mut indices =
+                Vec::from_iter((0..domain.rank()).map(|axis| Index::Along { axis, offset: 0 }));
+            indices[axis] = Index::Lookup { axis, start, places };
+            indices
+        })
     }
 
     /// An operator, and all that it is made from through such functions.
@@ -163,9 +203,7 @@ impl Frame<'_> {
         let id = *graph.known.entry(Digest::of(&bytes)).or_insert(graph.operators.len());
         if id == graph.operators.len() {
             let inputs = inputs.to_vec();
-            graph.operators.push(Operator { action, inputs, dtype, domain, wanted });
-            graph.grids.push(self.grid);
-            graph.steps.push(graph.step);
+            graph.push(Operator { action, inputs, dtype, domain, wanted }, self.grid, graph.step);
         }
         graph.bytes += bytes.len() as u64;
         graph.list_bytes += list_bytes;
@@ -243,7 +281,8 @@ impl Frame<'_> {
 
     /// An operator of any grid, spread over this box. `indices` has one for each axis of that grid.
     /// Functions of cells are made anew above their spread inputs, so that they need not be stored.
-    /// But each move multiplies them, so a plan that has grown large stores them instead.
+    /// But each move multiplies them, so a plan that has grown large stores them instead. So does one with
+    /// a long chain of stencils, each of which would otherwise be stored.
     pub fn spread(&mut self, operator: Id, indices: &[Index]) -> Result<Id> {
         if self.graph.grids[operator] == self.grid && self.is_in_place(indices) {
             return Ok(operator);
@@ -251,7 +290,7 @@ impl Frame<'_> {
         let copied = self.graph.elementwise_below(operator).len();
         let most = COPYING_NODES[usize::from(copied <= SHORT_FORMULA)];
         let is_storable = self.graph.grids[operator].is_some();
-        if self.graph.operators.len() + copied > most
+        if (self.graph.operators.len() + copied > most || self.graph.depths[operator] > SHALLOW)
             && is_storable
             && self.graph.is_elementwise(operator)
         {
@@ -271,7 +310,14 @@ impl Frame<'_> {
                     self.gather(table, both, dtype)
                 }
                 Action::Read(stored) => self.gather(Table::Stored(stored), indices.to_vec(), dtype),
-                _ => self.gather(Table::Stored(Stored::Stage(id)), indices.to_vec(), dtype),
+                _ => match self.graph.as_roll(id) {
+                    // Its cells are moving anyway.
+                    Some(inner) => {
+                        let both = inner.iter().map(|inner| self.compose(inner, indices));
+                        self.spread(inputs[0], &Vec::from_iter(both))
+                    }
+                    None => self.gather(Table::Stored(Stored::Stage(id)), indices.to_vec(), dtype),
+                },
             };
             spread.insert(id, moved?);
         }

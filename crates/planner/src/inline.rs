@@ -55,7 +55,7 @@ fn within(graph: &mut Graph, values: &Values, spent: &mut usize, most: usize) ->
     let mut frame = Frame { graph, grid: None, region };
     let operator = frame.add(Action::Gather(gather), &[], *dtype)?;
     let labels = Described::given(labels, &schema)?;
-    Ok(Value { operator, grid: None, schema, uncut: frame.region, labels })
+    Ok(Value { operator, grid: None, schema, uncut: frame.region, labels, home: None })
 }
 
 /// The little-endian bytes of some cells.

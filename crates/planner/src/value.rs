@@ -20,9 +20,48 @@ pub struct Value {
     /// Its region before any selection of this plan.
     pub uncut: Region,
     pub labels: Described,
+    /// The grid that it belongs on, while a chain of stencils keeps it on another.
+    pub home: Option<Box<Home>>,
+}
+
+/// A grid, and an array's place there.
+#[derive(Clone)]
+pub struct Home {
+    pub grid: Grid,
+    schema: Schema,
+    uncut: Region,
+    /// Whether the grid has been made for this array, and has no cells yet.
+    pub is_new: bool,
 }
 
 impl Value {
+    pub fn into_home(self, is_new: bool) -> Box<Home> {
+        Box::new(Home { grid: self.grid, schema: self.schema, uncut: self.uncut, is_new })
+    }
+
+    /// The array as it would be on its own grid. Its cells are yet to be given.
+    pub fn as_at_home(&self) -> Self {
+        let mut value = self.clone();
+        if let Some(home) = value.home.take() {
+            let schema = Schema { dtype: self.schema.dtype, ..home.schema };
+            (value.grid, value.schema, value.uncut) = (home.grid, schema, home.uncut);
+        }
+        value
+    }
+
+    /// Whether an axis still has its first cell, and its last.
+    pub fn kept_ends(&self, axis: usize) -> [bool; 2] {
+        let (own, whole) = (&self.schema.region.0[axis], &self.uncut.0[axis]);
+        [own.start == whole.start && whole.end > 0, own.end == whole.end]
+    }
+
+    /// Notes which ends of an axis are those that it had before any selection.
+    pub fn cut_as(&mut self, axis: usize, [has_first, has_last]: [bool; 2]) {
+        let Range { start, end } = self.schema.region.0[axis];
+        self.uncut.0[axis] =
+            (if has_first { start } else { u64::MAX })..if has_last { end } else { u64::MAX };
+    }
+
     /// The means to make other cells in its place.
     pub fn frame<'a>(&self, graph: &'a mut Graph) -> Frame<'a> {
         Frame { graph, grid: self.grid, region: self.schema.region.clone() }
@@ -102,9 +141,14 @@ impl Value {
             Invalid,
             "the selection on {dim:?} is empty: it runs from index {start} to {end}, of {len}"
         );
-        let origin = self.schema.region.0[axis].start;
-        self.schema.region.0[axis] = origin + start..origin + end;
-        self.schema.dropped |= u8::from(is_dropped) << axis;
+        for schema in
+            [&mut self.schema].into_iter().chain(self.home.as_mut().map(|it| &mut it.schema))
+        {
+            let axis = schema.axis(dim)?;
+            let origin = schema.region.0[axis].start;
+            schema.region.0[axis] = origin + start..origin + end;
+            schema.dropped |= u8::from(is_dropped) << axis;
+        }
         self.labels.select(dim, start..end, is_dropped);
         Ok(())
     }

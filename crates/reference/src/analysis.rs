@@ -233,10 +233,7 @@ fn of_one_array(
             let is_nearest = method.as_deref() == Some("nearest");
             array.interp(&targets.collect::<Result<_>>()?, &coords[0].dims[0], is_nearest)
         }
-        Analysis::Coarsen(coarsen) => {
-            cut.retain(|dim| !coarsen.windows.contains_key(dim));
-            array.coarsen(coarsen)
-        }
+        Analysis::Coarsen(coarsen) => array.coarsen(coarsen),
         Analysis::Quantile(quantile) => array.quantile(quantile),
         Analysis::Argmax { dim } => array.extreme_at(op, dim),
         Analysis::Polyfit { dim, deg, by } => array.polyfit(dim, *deg, by.as_deref()),

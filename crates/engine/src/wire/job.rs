@@ -386,17 +386,23 @@ pub struct Claim {
     pub is_running: bool,
 }
 
-/// The size of the largest array that a stage goes through.
+/// The size of the largest array that a stage goes through. A cell that is slow to compute counts as a
+/// byte for each nanosecond.
 pub fn stage_bytes(stage: &Stage) -> u64 {
     let operators = stage.formula().into_iter().flat_map(|formula| &formula.operators);
-    let sizes = operators.map(|Operator { action, dtype, wanted, .. }| {
+    let sizes = operators.map(|operator @ Operator { action, dtype, wanted, .. }| {
         let read = match action {
             Action::Gather(gather @ Gather { table: Table::Stored(_), .. }) => {
                 gather.cells_read(wanted)
             }
             _ => 0,
         };
-        wanted.cells().max(read) * dtype.size() as u64
+        let nanoseconds = match action {
+            Action::Cascade(cascade) => cascade.layers.len() as u64 / 4,
+            Action::Lines(_) => 0,
+            _ => operator.run().map_or(0, |run| run.cost),
+        };
+        wanted.cells().max(read).saturating_mul(nanoseconds.max(dtype.size() as u64))
     });
     sizes.fold(stage.output.cells() * stage.dtype.size() as u64, u64::max)
 }

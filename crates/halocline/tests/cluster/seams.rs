@@ -178,6 +178,66 @@ async fn random_grids(flags: &str, seeds: std::ops::Range<u64>, side: u64) {
     .await;
 }
 
+/// Many small stencils and some arithmetic, each on any of the last few results or on a map of weights.
+fn diffusion(rng: &mut Rng, grid: &Grid, is_float: bool) -> Vec<Value> {
+    let mut steps = grid.opening.clone();
+    steps.push(json!({"op": "mean", "dims": ["time"]}));
+    steps.push(json!({"op": "greater", "other": 0}));
+    let mut states = vec![0, 1];
+    for _ in 0..pick(rng, &[7, 12, 40]) {
+        steps.push(json!({"op": "recall", "step": states[states.len() - 1]}));
+        let mut stencil = loop {
+            let step = step(rng, grid, is_float && !grid.rotates);
+            let is_short = step["passes"].as_u64().is_none_or(|it| it < 3)
+                && step["by"].as_i64().is_none_or(|it| it.abs() < 4);
+            if is_short
+                && !["rolling", "rolling_var", "run"].contains(&step["op"].as_str().unwrap())
+            {
+                break step;
+            }
+        };
+        match rng.u8(..6) {
+            0 => {
+                stencil = json!({"op": "roll", "dim": pick(rng, &["y", "x"]), "by": rng.i8(-3..4)})
+            }
+            1 => stencil = json!({"op": "shift", "dim": "y", "by": rng.i8(-2..3), "fill_value": 1}),
+            _ => {}
+        }
+        let earlier = json!({"step": states[states.len() - 1 - rng.usize(..2)]});
+        steps.extend([
+            stencil,
+            json!({"op": "fillna", "value": 0.25}),
+            json!({"op": "multiply", "other": {"step": 3}}),
+            json!({"op": pick(rng, &["add", "subtract"]), "other": earlier}),
+            json!({"op": "multiply", "other": 0.5}),
+        ]);
+        states.push(steps.len() - 1);
+    }
+    steps.extend(match rng.u8(..4) {
+        0 => Some(json!({"op": "isel", "ranges": {"x": {"start": rng.u64(..grid.rows)}}})),
+        1 => Some(json!({"op": "cumsum", "dim": pick(rng, &["y", "x"])})),
+        _ => None,
+    });
+    steps
+}
+
+#[tokio::test]
+async fn long_chains_of_stencils() {
+    let lab = Lab::start("--nodes 5 --brick-bytes 2KiB").await;
+    each_seed(200..216, async |seed| {
+        let rng = &mut Rng::with_seed(seed);
+        let (source, grid) = grid(rng, 60);
+        let is_float = source.dtype.is_float();
+        let scene = Scene::new(&lab, &format!("in{seed}"), source, Sources::new()).await;
+        for _ in 0..2 {
+            scene.check(&diffusion(rng, &grid, is_float).into()).await?;
+        }
+        scene.purge().await;
+        Ok(())
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn on_tiny_bricks() {
     random_grids("--nodes 5 --brick-bytes 256", 0..16, 14).await;

@@ -28,7 +28,7 @@ use crate::simd::vectorised;
 const BLOCK: usize = 4096;
 
 /// The most that a function takes.
-const ARGUMENTS: usize = 5;
+pub(crate) const ARGUMENTS: usize = 5;
 
 /// Room for the copies of one constant.
 #[derive(Clone, Copy)]

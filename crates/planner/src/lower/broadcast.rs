@@ -108,7 +108,18 @@ impl Lowering<'_> {
         Ok((result.with(&self.graph, operator), terms))
     }
 
-    /// The same for a known number of arguments.
+    /// An array's cells on the grid of one that has all its dimensions.
+    pub(super) fn onto(&mut self, host: &Value, array: &Value) -> Result<Id> {
+        Described::check_clocks([&host.labels, &array.labels].into_iter())?;
+        let operator =
+            host.frame(&mut self.graph).spread(array.operator, &indices(array, host, None)?)?;
+        host.labels
+            .clone()
+            .merge_coords([&host.labels, &array.labels].into_iter(), &host.dims())?;
+        Ok(operator)
+    }
+
+    /// As [`Self::broadcast_all`], for a known number of arguments.
     pub(super) fn broadcast<const N: usize>(
         &mut self,
         input: &Value,
@@ -119,7 +130,9 @@ impl Lowering<'_> {
     }
 
     /// An array that has the dimensions of all of these.
-    fn host(&mut self, arrays: &[&Value]) -> Result<Value> {
+    fn host(&mut self, given: &[&Value]) -> Result<Value> {
+        let arrays = Vec::from_iter(given.iter().map(|it| it.as_at_home()));
+        let arrays = Vec::from_iter(&arrays);
         let is_any_stored = arrays.iter().any(|array| array.grid.is_some());
         let hosts = || arrays.iter().copied().filter(|it| it.grid.is_some() == is_any_stored);
         let mut axes: Vec<Axis> = Vec::new();
@@ -131,9 +144,11 @@ impl Lowering<'_> {
             }
         }
         if let Some(host) = hosts().find(|array| array.dims().len() == axes.len()) {
-            return Ok(Value { grid: self.grid_of_longest(host, hosts()), ..host.clone() });
+            let home = Value { grid: self.grid_of_longest(host, hosts()), ..host.clone() };
+            return Ok(if self.may_stay_away { self.beside_stencils(home, given) } else { home });
         }
-        let first = hosts().next().expect("there is an input");
+        let first = given.iter().find(|it| it.grid.is_some() == is_any_stored);
+        let first = first.expect("there is an input");
         let mut host = self.reshaped(first, axes)?;
         // The largest source has the most replicas to spread the work over.
         let homes = hosts().filter_map(|array| Some(self.graph.sites[array.grid?].home));

@@ -26,6 +26,7 @@ impl Lowering<'_> {
         ensure!(!windows.is_empty(), Invalid, "coarsen needs a dimension and a window");
         ensure!(!(pad && trim), Invalid, "coarsen takes pad or trim, not both");
         let (mut axes, mut lengths) = (Vec::new(), vec![1; value.schema.dims.len()]);
+        let mut ends = Vec::new();
         for (dim, &window) in windows {
             let (axis, mut len) = (value.along(dim)?, value.len(dim)?);
             ensure!(window > 0, Invalid, "a window has at least one cell");
@@ -34,6 +35,7 @@ impl Lowering<'_> {
                 Invalid,
                 "blocks of {window} do not divide the {len} cells of {dim:?}; trim or pad them"
             );
+            ends.push((axis, value.kept_ends(axis)));
             if trim {
                 len -= len % window;
                 value.select(dim, Pick::Range(0..len))?;
@@ -62,7 +64,7 @@ impl Lowering<'_> {
             value.schema.region = frame.region;
             value = value.with(&self.graph, operator);
         }
-        axes.iter().for_each(|it| value.uncut.0[it.axis] = value.schema.region.0[it.axis].clone());
+        ends.into_iter().for_each(|(axis, ends)| value.cut_as(axis, ends));
         Ok(value)
     }
 

@@ -1,5 +1,7 @@
 //! `dot`: the sum of two arrays' products over some dimensions.
 
+use std::iter::successors;
+
 use halocline_core::{
     Action, Cut, DType, Dot, Finer, Fold, Function, Index, Product, Region, Result, Role, Schema,
     TILE_CELLS, ensure, error,
@@ -133,7 +135,7 @@ impl Lowering<'_> {
                 uncut.0[axis] = 0..0;
             }
         }
-        Ok(Value { operator, grid, schema, uncut, labels })
+        Ok(Value { operator, grid, schema, uncut, labels, home: None })
     }
 }
 
@@ -237,19 +239,29 @@ impl Bricks<'_> {
         let mut cuts = Vec::from_iter(axes.iter().enumerate().map(whole));
         let loads = |cuts: &[Cut]| {
             let [a, b, results, terms] = self.sizes(cuts);
-            [a, b, results, terms + (a + b + 8.0 * results) * TERMS_A_BYTE]
+            let work = terms + (a + b + 8.0 * results) * TERMS_A_BYTE;
+            let counts =
+                cuts.iter().zip(self.blocks.shape()).map(|(it, len)| len.div_ceil(it.brick));
+            let share = BRICKS / counts.map(|it| it as f64).product::<f64>();
+            [a, b, results, share.clamp(work / WORK[1], work / WORK[0])]
         };
         let is_final = self.product.cells(Role::Summed, self.blocks) == 1;
         let results = Product::RESULTS as f64 * if is_final { 8.0 } else { 1.0 };
-        let (take, work) = (TAKE.min(256.0 * self.usual), loads(&cuts)[3] / BRICKS);
-        let bounds = [take, take, results.min(4.0 * self.usual), work.clamp(WORK[0], WORK[1])];
+        let take = TAKE.min(256.0 * self.usual);
+        let bounds = [take, take, results.min(4.0 * self.usual), 1.0];
         let excess = |cuts: &[Cut]| -> f64 {
             loads(cuts).iter().zip(bounds).map(|(load, most)| (load / most).max(1.0)).product()
         };
         let moved = |cuts: &[Cut]| {
             let [a, b, results, terms] = self.sizes(cuts);
             // A total is float64, and goes to its witnesses too.
-            (a + b + 24.0 * results) / terms
+            let bytes = a + b + 24.0 * results;
+            // A sum's last brick may be short, and still take whole tiles.
+            let spare = |axis: usize| {
+                let (len, brick) = (self.blocks.len(axis), cuts[axis].brick);
+                len.next_multiple_of(brick.min(len)) as f64 / len as f64
+            };
+            bytes / terms * self.product.axes(Role::Summed).map(spare).product::<f64>()
         };
         loop {
             let halves = (0..cuts.len()).map(|axis| {
@@ -259,6 +271,30 @@ impl Bricks<'_> {
             });
             let gains = halves.filter(|half| excess(half) < excess(&cuts));
             let Some(best) = gains.min_by(|a, b| moved(a).total_cmp(&moved(b))) else { break };
+            cuts = best;
+        }
+        // An early cut may have become needless, or be dearer than another now is.
+        loop {
+            let mut trades = Vec::new();
+            for (axis, all) in axes.iter().enumerate().map(whole).enumerate() {
+                let len = self.blocks.len(axis);
+                let sides = successors(Some(all), |&it| Some(shorter(it, len)));
+                for longer in sides.take_while(|it| it.brick > cuts[axis].brick) {
+                    let mut trade = cuts.clone();
+                    trade[axis] = longer;
+                    for other in (0..cuts.len()).filter(|&it| it != axis) {
+                        let mut trade = trade.clone();
+                        while excess(&trade) > excess(&cuts) && trade[other].brick > 1 {
+                            trade[other] = shorter(trade[other], self.blocks.len(other));
+                        }
+                        trades.push(trade);
+                    }
+                }
+            }
+            trades.retain(|it| excess(it) <= excess(&cuts) && moved(it) < moved(&cuts));
+            let Some(best) = trades.into_iter().min_by(|a, b| moved(a).total_cmp(&moved(b))) else {
+                break;
+            };
             cuts = best;
         }
         self.cut_tiles(&mut cuts);
@@ -273,11 +309,14 @@ impl Bricks<'_> {
             let taken = |(axis, tile): (usize, &Option<u64>)| {
                 // A brick that starts within a stored tile takes all of that.
                 let (tile, side) = ((*tile)?, side(axis));
-                Some(
-                    side.next_multiple_of(tile)
-                        .max(side + tile / 2)
-                        .min(self.cells.len(axis).max(tile)) as f64,
-                )
+                let beyond = if side % tile == 0 {
+                    0
+                } else if tile % side == 0 {
+                    tile - side
+                } else {
+                    tile - 1
+                };
+                Some((side + beyond).min(self.cells.len(axis).max(tile)) as f64)
             };
             tiles.iter().enumerate().filter_map(taken).product::<f64>() * self.dtype.size() as f64
         });

@@ -1,5 +1,6 @@
 //! From steps to operators.
 
+mod away;
 mod bins;
 mod broadcast;
 mod cells;
@@ -64,11 +65,18 @@ pub fn lower(
         let mut frame = Frame { graph: &mut graph, grid, region: schema.region.clone() };
         let operator = frame.add(Action::Read(Stored::Source(place)), &[], schema.dtype)?;
         let labels = Described::stored(source, &schema)?;
-        Ok(Value { operator, grid, schema, uncut: frame.region, labels })
+        Ok(Value { operator, grid, schema, uncut: frame.region, labels, home: None })
     };
     let opened: Vec<_> = sources.iter().enumerate().map(read).collect::<Result<_>>()?;
     let mut current = opened[0].clone();
-    let mut lowering = Lowering { graph, sources, opened, results: Vec::new(), values_bytes: 0 };
+    let mut lowering = Lowering {
+        graph,
+        sources,
+        opened,
+        results: Vec::new(),
+        values_bytes: 0,
+        may_stay_away: false,
+    };
     let (used, mut counted) =
         (BTreeSet::from_iter(steps.iter().flat_map(used_by)), BTreeSet::new());
     lowering.opened.iter().for_each(|source| _ = source.labels.unshared_bytes(&mut counted));
@@ -77,7 +85,8 @@ pub fn lower(
         ensure!(is_wanted(), Unavailable, "the plan's caller has gone");
         lowering.graph.step = place;
         let earlier = moves_labels(step).then(|| current.labels.clone());
-        current = lowering.step(current, step).map_err(|it| name_if_limit(it, place, step))?;
+        current =
+            lowering.step_anywhere(current, step).map_err(|it| name_if_limit(it, place, step))?;
         current.labels.keep_only(kept_by(step));
         if let Some(earlier) = earlier {
             let mut shared = BTreeSet::new();
@@ -101,7 +110,8 @@ pub fn lower(
         lowering.results.push(kept);
         sizes.push(current.sizes());
     }
-    Ok((lowering.graph, current, sizes))
+    let result = lowering.at_home(current)?;
+    Ok((lowering.graph, result, sizes))
 }
 
 /// Says which step has met a limit, since a plan may have thousands.
@@ -166,6 +176,8 @@ struct Lowering<'a> {
     /// Each step's so far, if another step uses it. Each may have its own copy of the labels.
     results: Vec<Option<Value>>,
     values_bytes: usize,
+    /// Whether this step may leave its result [away] from its own grid.
+    may_stay_away: bool,
 }
 
 impl Lowering<'_> {

@@ -64,7 +64,7 @@ impl Lowering<'_> {
         let checked = Schema::new(dims, from.schema.dtype, &region.shape(), chunks)?;
         let schema = Schema { region: region.clone(), dropped, ..checked };
         let grid = from.grid.map(|grid| self.graph.add_grid(grid, &schema));
-        Ok(Value { operator: from.operator, grid, schema, uncut: region, labels })
+        Ok(Value { operator: from.operator, grid, schema, uncut: region, labels, home: None })
     }
 
     /// The cells of `from` on the grid of `to`. Dimensions that no list takes go by name.

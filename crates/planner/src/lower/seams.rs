@@ -137,8 +137,7 @@ impl Lowering<'_> {
             && other.dims().len() == value.dims().len()
             && other.dims().iter().all(|dim| value.schema.axis(dim).is_ok());
         ensure!(is_alike, Invalid, "a vector's components need the same dimensions and type");
-        let (_, [other]) = self.broadcast(&value, [&Argument::Array(Box::new(other))])?;
-        let other = value.frame(&mut self.graph).cells(other)?;
+        let other = self.onto(&value, &other)?;
 
         let dim = joined.dim_of(reach.axis).expect("the shift crosses a seam");
         let (region, is_end) = (&value.schema.region, reach.after > 0);
@@ -210,7 +209,7 @@ fn fit(value: &Value, given: &Seams, reaches: &[Reach]) -> Result<Fitted> {
                 fitted.wrapping.insert(whole(x)?, None);
             }
             if is_folded {
-                let is_top_kept = value.schema.region.0[rows].end == value.uncut.0[rows].end;
+                let [_, is_top_kept] = value.kept_ends(rows);
                 check_length(value, given, rows, is_top_kept)?;
                 fitted.plane = vec![rows, whole(x)?];
                 let fold = fold(given, *pivot, value.schema.region.len(fitted.plane[1]))?;

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use halocline_core::{
-    Action, Coord, DType, Function, Gather, Index, Interp, InterpMethod, Pad, PadMode, Region,
-    Result, Table, Take, drop_ranges, ensure, error,
+    Action, Coord, DType, Function, Gather, Index, Interp, InterpMethod, Pad, PadMode, Reach,
+    Region, Result, Scalar, Stencil, StencilKind, Table, Take, drop_ranges, ensure, error,
 };
 use halocline_formats::{Scale, Ticks, locate_all};
 
@@ -22,6 +22,9 @@ use crate::{
     types::{self, Weak},
     value::Value,
 };
+
+/// The most cells of a roll that is a stencil.
+const SHORT_ROLL: u64 = 8;
 
 impl Lowering<'_> {
     /// The array, with no cells yet, that some lists of one length take along one dimension.
@@ -101,8 +104,34 @@ impl Lowering<'_> {
         if !coords {
             moving.labels.drop_along(dim);
         }
-        let rolled = self.by_rule(&moving, dim, len, |x| (x + back) % len)?;
-        Ok(if coords { rolled } else { Value { labels: value.labels.clone(), ..rolled } })
+        let Some(reach) = short_roll(value, value.schema.axis(dim)?, back) else {
+            let moving = self.at_home(moving)?;
+            let rolled = self.by_rule(&moving, dim, len, |x| (x + back) % len)?;
+            return Ok(if coords {
+                rolled
+            } else {
+                Value { labels: value.labels.clone(), ..rolled }
+            });
+        };
+        let kind = StencilKind::Shift { fill: Scalar::default() };
+        let mut rolled = self.add_stencil(value.clone(), Stencil { kind, reaches: vec![reach] })?;
+        if coords {
+            check_listed(len)?;
+            let indices = (0..len).map(|x| (x + back) % len).collect();
+            rolled.labels = value.labels.taken(&[List { from: dim, to: dim, indices }])?;
+        }
+        // The rolled axis starts a new chunk.
+        let (home, axis) = (value.as_at_home(), value.schema.shown().axis(dim)?);
+        let mut axes = Axis::all(&home);
+        if axes[axis].cells.start > 0 {
+            axes[axis].cells = 0..len;
+            let mut new = self.regrid(&home, axes, Described::default())?;
+            for (axis, dim) in home.dims().iter().enumerate() {
+                new.cut_as(axis, home.kept_ends(home.schema.axis(dim)?));
+            }
+            rolled.home = Some(new.into_home(true));
+        }
+        Ok(rolled)
     }
 
     pub(super) fn pad(&mut self, value: &Value, pad: &Pad) -> Result<Value> {
@@ -202,6 +231,18 @@ impl Lowering<'_> {
         )?);
         frame.map(Function::Interpolate { widest: f64::INFINITY.to_bits() }, &arguments)
     }
+}
+
+/// The reach of a roll that goes `back` so many cells, if it is a halo and not a move.
+fn short_roll(value: &Value, axis: usize, back: u64) -> Option<Reach> {
+    let len = value.schema.region.len(axis);
+    let (before, after) = if 2 * back < len { (0, back) } else { (len - back, 0) };
+    (value.grid.is_some() && (1..=SHORT_ROLL).contains(&(before + after))).then_some(Reach {
+        axis,
+        before,
+        after,
+        periodic: true,
+    })
 }
 
 /// The labels that `interp` is given, in a form that can be measured beside the array's `own`. They

@@ -102,6 +102,7 @@ fn each_cell(operator: &Operator) -> f64 {
             _ => MAP,
         },
         Action::Chain(_) => unreachable!("chains are made once stages are cut"),
+        Action::Cascade(cascade) => MAP * cascade.layers.len() as f64,
         Action::Product(_) => TERM,
         Action::Run(run) | Action::Recur(Recur { run, .. }) => run.cost as f64,
         Action::Scan(_) | Action::Reduce(_) | Action::Lines(_) | Action::Blocks(_) => SCAN,

@@ -1,5 +1,7 @@
 //! A calculation's stages, for people.
 
+use std::collections::BTreeSet;
+
 use halocline_core::{Action, Formula, Gather, Step, Stored, Table};
 
 use super::traffic;
@@ -57,7 +59,11 @@ fn explain(formula: &Formula, asked: &[usize], sources: &[Source], steps: &[Step
     }
     computed.sort_unstable();
     computed.dedup();
-    stage.operations.extend(computed.into_iter().map(|step| text::brief(&steps[step])));
+    // A cascade's steps come round again and again.
+    let (is_cascade, mut seen) =
+        (matches!(formula.root().action, Action::Cascade(_)), BTreeSet::new());
+    let texts = computed.into_iter().map(|step| text::brief(&steps[step]));
+    stage.operations.extend(texts.filter(|it| !is_cascade || seen.insert(it.clone())));
     stage.bytes_written = formula.root().wanted.cells() * formula.root().dtype.size() as u64;
     stage
 }

@@ -1,5 +1,6 @@
 //! From the graph to formulas.
 
+mod cascades;
 mod chain;
 mod cost;
 mod cut;
@@ -33,7 +34,8 @@ pub fn write(
     copies: u32,
 ) -> Result<(Vec<Formula>, Vec<Vec<usize>>)> {
     let region = &result.schema.region;
-    let (result, must_store) = recut::recut(&mut graph, result.operator, region, copies);
+    let result = cascades::join(&mut graph, result.operator, region);
+    let (result, must_store) = recut::recut(&mut graph, result, region, copies);
     let mut operators = needed(&graph, result, region);
     check_heavy(operators.values().filter(|it| !matches!(it.action, Action::Map(_))).count())?;
     for (&id, operator) in &operators {
@@ -55,7 +57,7 @@ pub fn write(
             "a result would have {bricks} bricks, past the limit of {most}"
         );
     }
-    let (mut formulas, mut steps) = (Vec::new(), Vec::new());
+    let (mut formulas, mut steps, mut count) = (Vec::new(), Vec::new(), 0);
     let stage = |id: &Id| stored.binary_search(id).ok();
     for &root in &stored {
         let members = cut::below(&operators, root, |id| stage(&id).is_some());
@@ -74,9 +76,10 @@ pub fn write(
             formula.push(operator);
         }
         narrow(&mut formula);
-        let mut asked = members.iter().map(|&id| graph.steps[id]).collect();
+        let mut asked = Vec::from_iter(members.iter().map(|&id| graph.steps[id]));
         stack::stack(&mut formula, &mut asked, layout(root), copies);
         chain::chain(&mut formula, &mut asked);
+        asked.extend(graph.inner_steps.get(&root).into_iter().flatten());
         check_heavy(formula.len())?;
         let own = (grid(root) >= sources.len()).then(|| layout(root).clone().into());
         formulas.push(Formula {
@@ -85,7 +88,8 @@ pub fn write(
             operators: formula,
         });
         steps.push(asked);
-        graph::check_count(steps.iter().map(Vec::len).sum())?;
+        count += members.len();
+        graph::check_count(count)?;
     }
     let last = formulas.last().expect("the result is stored");
     if last.root().wanted != *region {

@@ -99,6 +99,11 @@ fn check(Calculation { formulas, output, labels, .. }: &Calculation, sources: &[
                 | Action::Chain(_)
                 | Action::Run(_)
                 | Action::Recur(_) => {}
+                Action::Cascade(_) => {
+                    let is_gather = |it: &Operator| matches!(it.action, Action::Gather(_));
+                    assert!(operators[..place].iter().all(is_gather) && layout.is_some());
+                    assert_eq!(place + 1, operators.len());
+                }
                 Action::Blocks(_) | Action::Product(_) => {
                     for finer in formulas[stage].in_pass(&operator.inputs) {
                         let Operator { action, wanted, .. } = &operators[finer];

@@ -187,3 +187,20 @@ fn a_stage_that_moves_cells_fetches_few_tiles_twice() {
     let fetches = fetches_of_last(&daily([7305, 180, 320], 4 << 20), &threshold);
     assert!(fetches <= 2.0, "{fetches}");
 }
+
+#[test]
+fn a_gram_matrix_is_not_cut_across_the_tiles_that_it_sums_over() {
+    let dims = ["time", "lat", "lon"].map(String::from).to_vec();
+    let schema =
+        halocline_core::Schema::new(dims, DType::Float32, &[3650, 90, 180], vec![64, 90, 128]);
+    let source = crate::stored("x", schema.unwrap(), Default::default(), 4 << 20);
+    let steps = json!([
+        {"op": "rename", "names": {"time": "t"}},
+        {"op": "open", "source": "x"},
+        {"op": "dot", "other": {"step": 0}, "dims": ["lat", "lon"]},
+    ]);
+    let formula = planned(&[source], &steps).unwrap().formulas.remove(0);
+    let product = formula.operators.iter().find(|it| matches!(it.action, Action::Product(_)));
+    let bricks = formula.layout.unwrap().positions(&product.unwrap().wanted);
+    assert_eq!([bricks.len(1), bricks.len(2)], [1, 1], "{bricks:?}");
+}

@@ -1,5 +1,6 @@
 //! The planner's stages, labels and refusals. The bits of its formulas are checked on clusters.
 
+mod cascades;
 mod drawn;
 mod fits;
 mod grids;

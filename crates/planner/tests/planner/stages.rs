@@ -171,6 +171,11 @@ fn an_iterated_stencil_repeats_no_earlier_stage() {
         let add = json!({"op": "add", "other": {"step": plan.len() - 1}});
         plan.extend([laplacian.clone(), json!({"op": "multiply", "other": 0.1}), add]);
     }
+    assert_eq!(stages(&sea(), plan.clone().into()).len(), 1);
+
+    // These are no layers of a cascade.
+    let mean = json!({"op": "rolling", "dim": "lat", "window": 3, "fold": "mean", "center": true});
+    plan.iter_mut().filter(|step| **step == laplacian).for_each(|step| *step = mean.clone());
     let stages = stages(&sea(), plan.into());
     assert_eq!(stages.concat().matches("add").count(), 80, "{stages:#?}");
 }

@@ -27,13 +27,27 @@ fn rolling(window: u64) -> Value {
     json!({"op": "rolling", "dim": "time", "window": window, "fold": "mean", "min_periods": 1})
 }
 
+/// Steps of a diffusion that is written with rolls. They are one cascade.
+fn diffusion(turns: usize) -> Value {
+    let mut steps = vec![json!({"op": "fillna", "value": 0})];
+    for (dim, by) in [("x", 1), ("x", -1), ("y", 1), ("y", -1)].repeat(turns) {
+        let other = json!({"step": steps.len() - 1});
+        steps.extend([
+            json!({"op": "roll", "dim": dim, "by": by}),
+            json!({"op": "add", "other": other}),
+        ]);
+    }
+    steps.into()
+}
+
 /// Each has a source's shape, its steps, and whether those move to other bricks.
-fn cases() -> [([u64; 3], Value, bool); 4] {
+fn cases() -> [([u64; 3], Value, bool); 5] {
     [
         ([32, 40, 48], json!([smooth(12)]), true),
         ([1200, 6, 8], json!([rolling(40)]), false),
         ([1200, 6, 8], json!([rolling(900)]), true),
         ([1200, 6, 8], json!([{"op": "shift", "dim": "time", "by": -700}]), false),
+        ([32, 40, 48], diffusion(12), true),
     ]
 }
 
@@ -76,6 +90,21 @@ fn a_margin_that_one_voter_makes_wrongly_is_outvoted() {
         let steps = json!([{"op": "shift", "dim": "time", "by": 40}]);
         derive(client, &source, &steps).await;
         assert_eq!(Vec::from_iter(suspects(client).await.into_keys()), [culprit().unwrap()]);
+    });
+}
+
+#[test]
+fn a_cascade_is_made_again_wherever_a_cell_within_its_reach_has_changed() {
+    play(&cluster(0, 4 << 10), async |client, _| {
+        let mut source = upload(client, &[4, 96, 96], &[2, 16, 16]).await;
+        client.always_reuse();
+        derive(client, &source, &diffusion(3)).await;
+        for [y, x] in [[0, 95], [47, 48], [63, 31]] {
+            let cell = Region::from_iter([1..2, y..y + 1, x..x + 1]);
+            source = committed(client, client.edit(&source, cell).await.unwrap()).await.0;
+            let counts = derive(client, &source, &diffusion(3)).await.1.stats.counts;
+            assert!(counts["bricks_reused"] > 0, "{counts:?}");
+        }
     });
 }
 

@@ -30,7 +30,8 @@ pub fn input_bytes(
             | Action::Run(_)
             | Action::Lines(_)
             | Action::Blocks(_)
-            | Action::Product(_) => 0,
+            | Action::Product(_)
+            | Action::Cascade(_) => 0,
             Action::Gather(gather) => tables.input_bytes(gather, &cells, dtype.size() as u64),
             Action::Scan(scan) => {
                 // A piece of a chunk needs a seed as well as a carry.

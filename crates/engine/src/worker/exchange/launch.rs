@@ -90,7 +90,8 @@ impl Exchange {
                     | Action::Run(_)
                     | Action::Lines(_)
                     | Action::Blocks(_)
-                    | Action::Product(_),
+                    | Action::Product(_)
+                    | Action::Cascade(_),
                     _,
                 ) => Input::Nothing,
                 (action, Supplied::Carry(carry)) => {

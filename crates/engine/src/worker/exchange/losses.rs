@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use halocline_core::{Action, BrickId, Region, Result, Table};
+use halocline_core::{Action, BrickId, Gather, Region, Result, Table};
 use parking_lot::Mutex;
 
 use crate::{wire::LostShards, worker::plan::FormulaPlan};
@@ -34,14 +34,10 @@ impl Losses {
         let (plan, this) = (&self.plan, self.plan.operator(operator));
         Ok(match &this.action {
             Action::Read(array) => self.shards.contains(&(*array, plan.layout().shard_of(brick))),
-            Action::Gather(gather) => {
-                let Table::Stored(array) = gather.table else { return Ok(false) };
-                let taken = gather.taken(&plan.cells_made(operator, brick)?);
-                let layout = &plan.table(array)?.layout;
-                layout.bricks(&taken.bounds).any(|it| {
-                    self.shards.contains(&(array, layout.shard_of(it)))
-                        && layout.clip(it, &taken.bounds).is_some_and(|part| taken.meets(&part))
-                })
+            Action::Gather(gather) => self.lacks(gather, &plan.cells_made(operator, brick)?)?,
+            Action::Cascade(_) => {
+                let frames = plan.frames(operator, brick)?;
+                frames.iter().any(|(_, gather, cells)| self.lacks(gather, cells) == Ok(true))
             }
             Action::Map(_)
             | Action::Chain(_)
@@ -73,6 +69,16 @@ impl Losses {
             }
             Action::Reduce(_) => self.first_without_total(operator, brick)?.is_some(),
         })
+    }
+
+    /// Whether some cells of a gather take any that are lost.
+    fn lacks(&self, gather: &Gather, cells: &Region) -> Result<bool> {
+        let Table::Stored(array) = gather.table else { return Ok(false) };
+        let (taken, layout) = (gather.taken(cells), &self.plan.table(array)?.layout);
+        Ok(layout.bricks(&taken.bounds).any(|it| {
+            self.shards.contains(&(array, layout.shard_of(it)))
+                && layout.clip(it, &taken.bounds).is_some_and(|part| taken.meets(&part))
+        }))
     }
 
     fn first_without_total(&self, operator: usize, through: BrickId) -> Result<Option<BrickId>> {

@@ -193,6 +193,9 @@ impl Exchange {
             Action::Gather(gather) => {
                 Supplied::Deferred(self.tables.hashes(operator, gather, cells).await?)
             }
+            Action::Cascade(_) => Supplied::Deferred(vec![
+                Box::pin(self.tables.hash_of_frames(operator, brick)).await?,
+            ]),
             Action::Map(_)
             | Action::Chain(_)
             | Action::Run(_)

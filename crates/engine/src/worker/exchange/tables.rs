@@ -84,6 +84,9 @@ impl Tables {
 
     /// Whether a pass of few tiles finds in no time which of the tables' tiles it takes.
     pub fn are_quick(&self) -> bool {
+        if matches!(self.plan.formula().root().action, Action::Cascade(_)) {
+            return false;
+        }
         let is_small = self.context.resources.output_account().priority().is_small();
         !self.has_long_lists && (is_small || self.plan.formula().layout.is_none())
     }
@@ -137,6 +140,20 @@ impl Tables {
             Digest::of_value(&(places, Vec::from_iter(bricks.iter().map(|it| hashes[it]))))
         };
         Ok(slabs.into_iter().map(hash).collect())
+    }
+
+    /// One hash for all that a brick of a cascade takes.
+    pub async fn hash_of_frames(&self, operator: usize, brick: BrickId) -> Result<Digest> {
+        let plan = self.plan.clone();
+        let finding = self.context.compute_for_exchange(move || {
+            let frames = plan.frames(operator, brick)?.into_iter();
+            Result::<_>::Ok(Vec::from_iter(
+                frames.map(|(input, it, cells)| (input, it.clone(), cells)),
+            ))
+        });
+        let frames = finding.await?;
+        let each = frames.iter().map(|(input, gather, cells)| self.hashes(*input, gather, cells));
+        Ok(Digest::of_value(&try_join_all(each).await?))
     }
 
     /// A table's shard, and its replicas in the order in which to ask them.

@@ -132,9 +132,10 @@ impl BrickInputs {
         let Operator { action, inputs, domain, .. } = self.plan.operator(operator);
         let supplied = match (action, supplied) {
             (Action::Read(_), Supplied::Stored(brick)) => brick.entry.hash,
-            (Action::Gather(_) | Action::Reduce(_), Supplied::Deferred(hashes)) => {
-                Digest::of_value(hashes)
-            }
+            (
+                Action::Gather(_) | Action::Reduce(_) | Action::Cascade(_),
+                Supplied::Deferred(hashes),
+            ) => Digest::of_value(hashes),
             (
                 Action::Map(_)
                 | Action::Chain(_)

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use halocline_core::{
-    Action, BrickId, Column, Digest, Error, Formula, GroupLeaves, Layout, Operator, Region, Result,
-    Stored, ensure, error,
+    Action, BrickId, Column, Digest, Error, Formula, Gather, GroupLeaves, Layout, Operator, Region,
+    Result, Stored, ensure, error,
 };
 use serde::Serialize;
 
@@ -95,6 +95,21 @@ impl FormulaPlan {
                 self.layout().clip(brick, wanted).ok_or_else(|| unused(brick))
             }
         }
+    }
+
+    /// Each of a cascade's inputs, with each box of it that a brick takes.
+    pub fn frames(&self, operator: usize, brick: BrickId) -> Result<Vec<(usize, &Gather, Region)>> {
+        let Operator { action, inputs, domain, .. } = self.operator(operator);
+        let Action::Cascade(cascade) = action else { return Ok(Vec::new()) };
+        let (frames, mut all) =
+            (cascade.frames(domain, &self.cells_made(operator, brick)?), Vec::new());
+        for &input in inputs {
+            let Action::Gather(gather) = &self.operator(input).action else {
+                return Err(error!(Internal, "a cascade takes only gathers"));
+            };
+            all.extend(frames.iter().map(|frame| (input, gather, frame.clone())));
+        }
+        Ok(all)
     }
 
     /// The cells of a brick of its inputs that an operator reads.

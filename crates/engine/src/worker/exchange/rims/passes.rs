@@ -54,6 +54,7 @@ impl<'a> RimPasses<'a> {
             | Action::Lines(_)
             | Action::Blocks(_)
             | Action::Product(_)
+            | Action::Cascade(_)
             | Action::Recur(_) => None,
         };
         let with_axis = |band: &Region| {
