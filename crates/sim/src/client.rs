@@ -335,7 +335,7 @@ impl<'a> Client<'a> {
     pub async fn read(&self, version: &Version, region: &Region) {
         let (of, part) = (version.clone(), region.clone());
         let cells =
-            self.insist("cells", async move |engine| engine.reader().read(USER, &of, &part).await);
+            self.insist("cells", async move |engine| engine.reader().read_shared(USER, &of, &part).await.map(Vec::from));
         match cells.await {
             Ok(cells) => {
                 let expected = self.ledger.borrow().expected(version);

@@ -194,7 +194,7 @@ pub async fn cells(
         if check {
             api.engine.reader().check_copies(&user.name, &version, &region).await?;
         }
-        Ok(room.send(api.engine.reader().read(&user.name, &version, &region).await?).await)
+        Ok(room.send(api.engine.reader().read_shared(&user.name, &version, &region).await?).await)
     };
     Ok(while_opening(api, (&name, read.version), cells).await?)
 }

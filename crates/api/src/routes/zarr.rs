@@ -120,9 +120,9 @@ async fn fetch(
     };
     let schema = &version.schema;
     let room = api.room.for_client(&user, region.cells() * schema.dtype.size() as u64).await;
-    let cells = api.engine.reader().read(&user, &version, &schema.stored(&region)).await?;
+    let cells = api.engine.reader().read_shared(&user, &version, &schema.stored(&region)).await?;
     let chunk = blocking(move || view.pad(&region, cells)).await;
-    Ok(Some(room.send(ranged(chunk.into(), range)).await))
+    Ok(Some(room.send(ranged(chunk, range)).await))
 }
 
 /// Refuses an unknown key unless it is a probe for metadata or lies outside the array's grid.

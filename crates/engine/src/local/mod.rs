@@ -38,7 +38,7 @@ pub use tiles::*;
 use tokio::{sync::Notify, time::sleep};
 
 use crate::{
-    source::{Cache, Crowds, LentTiles},
+    source::{Cache, LentTiles},
     timeouts,
 };
 
@@ -55,7 +55,6 @@ pub struct Services {
     pub peers: Peers,
     pub memory: Memory,
     pub stretches: Cache,
-    pub crowds: Crowds,
     pub lent_tiles: LentTiles,
     pub row_heads: RowHeads,
     /// What the last run to measure them found.
@@ -89,7 +88,6 @@ impl LocalNode {
             peers: Peers::new(platform.network.clone(), catalog.clone()),
             memory: Memory::new(settings.memory_bytes),
             stretches: Cache::new(settings.memory_bytes),
-            crowds: Crowds::default(),
             lent_tiles: LentTiles::new(settings.memory_bytes),
             row_heads: RowHeads::default(),
             were_disks_fast: Arc::default(),

@@ -52,7 +52,7 @@ pub enum Striping {
 /// When one voter reads tiles, and the others take them from its memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sharing {
-    /// Each voter reads its own disk, and each client's read fetches its own tiles.
+    /// Each voter reads its own disk.
     Never,
     /// In large jobs, for bricks that are not cached, while the disk is busier than the cores.
     WhenUseful,

@@ -1,5 +1,6 @@
 //! Reading cells for a client.
 
+mod crowds;
 mod pieces;
 mod sample;
 
@@ -8,11 +9,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use halocline_catalog::{Located, Version};
-use halocline_core::{Canvas, Choice, ErrorKind, Region, Result, ensure, error, limits};
+use halocline_core::{Canvas, Choice, Digest, ErrorKind, Region, Result, ensure, error, limits};
 
 use crate::{
     local::{LocalNode, errand, user_number},
-    reader::pieces::pieces,
+    reader::{crowds::Crowds, pieces::pieces},
     source::{Run, Source, run_length},
     wire::{Named, StoredTile},
 };
@@ -28,11 +29,12 @@ const LEAST_STORED_RUN: usize = 8;
 #[derive(Clone)]
 pub struct Reader {
     local: LocalNode,
+    crowds: Crowds,
 }
 
 impl Reader {
     pub(crate) fn new(local: LocalNode) -> Self {
-        Self { local }
+        Self { local, crowds: Crowds::default() }
     }
 
     /// The cells of a region of a version, in C order. Cells that no replica can give are an error.
@@ -51,6 +53,17 @@ impl Reader {
         Ok(cells.take())
     }
 
+    /// The same for a client. Those that want the same cells at once share one reading.
+    pub async fn read_shared(
+        &self,
+        user: &str,
+        version: &Version,
+        region: &Region,
+    ) -> Result<Bytes> {
+        let reading = async { Ok(vec![self.read(user, version, region).await?.into()]) };
+        Ok(self.share("cells", (version, region), reading).await?.remove(0))
+    }
+
     /// The same cells, mostly as they are stored, for [`unpack_pieces`](crate::unpack_pieces) to
     /// decode and check. If that finds damage, [`Reader::check_copies`] has it repaired.
     pub async fn read_pieces(
@@ -65,17 +78,31 @@ impl Reader {
             let schema = schema.clone();
             async move { source.read_stored(&run, false, move |tiles| pieces(&schema, tiles)).await? }
         };
-        self.read_runs(user, (version, region), LEAST_STORED_RUN, read).await
+        let reading = self.read_runs(user, (version, region), LEAST_STORED_RUN, read);
+        self.share("tiles", (version, region), reading).await
     }
 
-    /// Has every replica check its tiles of a region, and so repair any that are damaged.
+    async fn share(
+        &self,
+        form: &str,
+        (version, region): (&Version, &Region),
+        reading: impl Future<Output = Result<Vec<Bytes>>>,
+    ) -> Result<Vec<Bytes>> {
+        let name = Digest::of_value(&(form, version.cells, &version.schema, region));
+        self.crowds.share(name, &self.local.memory, Box::pin(reading)).await
+    }
+
+    /// Has every replica check its tiles of a region, and so repair any that are damaged. It shares
+    /// nothing, and no later read shares an answer from before it.
     pub async fn check_copies(&self, user: &str, version: &Version, region: &Region) -> Result<()> {
         check(version, region)?;
         let read = |source: Source, run: Run| async move {
             source.check_copies(&run).await;
             Ok(())
         };
-        self.read_runs(user, (version, region), LEAST_STORED_RUN, read).await.map(drop)
+        let checked = self.read_runs(user, (version, region), LEAST_STORED_RUN, read).await;
+        self.crowds.forget();
+        checked.map(drop)
     }
 
     /// What `read` makes of each run of a region's tiles.
@@ -152,8 +179,7 @@ impl Reader {
                 // The readers of a popular brick are spread over its replicas.
                 let nodes = replicas.choose(Choice::turn(local.platform.host.random()));
                 let source = Source::new(local, cells.shard(index), &nodes, &account)
-                    .striped(located.stripe_of(index).is_some())
-                    .for_client();
+                    .striped(located.stripe_of(index).is_some());
                 runs.push((source.held(replicas.members().contains(local.me())), run));
             }
         }

@@ -8,7 +8,6 @@
 //! A peer [serves](serve) a run with one turn on a core and some of its memory for replies, and
 //! waits for no other node. So a taker may hold any turn and any other memory while it waits.
 
-mod crowds;
 mod lent;
 mod open;
 mod places;
@@ -26,7 +25,6 @@ use tokio::time::timeout;
 
 use self::rebuild::Rebuilder;
 pub use self::{
-    crowds::Crowds,
     lent::LentTiles,
     open::{OpenBrick, Sequence},
     places::Places,
@@ -48,8 +46,6 @@ pub struct Source {
     peers: Vec<Peer>,
     /// Whether this node should have it, so that anything missing here raises the alarm.
     is_held: bool,
-    /// Whether a client reads it, so that its fetches may be [shared](Crowds) with other clients'.
-    is_for_client: bool,
     /// See [`Store::brick_of_many`].
     bricks_in_turn: u64,
     /// The nodes that read the same tiles. Without them, it does not use the supply.
@@ -70,7 +66,6 @@ impl Source {
             shard,
             peers,
             is_held: false,
-            is_for_client: false,
             bricks_in_turn: 0,
             voters,
             rebuilder,
@@ -86,11 +81,6 @@ impl Source {
     /// Says whether this node should have the shard.
     pub fn held(self, is_held: bool) -> Self {
         Self { is_held, ..self }
-    }
-
-    /// The same, for a client. A rebuild's own sources never are, or two rebuilds could wait for each other.
-    pub fn for_client(self) -> Self {
-        Self { is_for_client: true, ..self }
     }
 
     /// Says whether the shard may be a member of a stripe.

@@ -1,12 +1,11 @@
 //! A *run*: the tiles of one brick that one request or one turn on a core takes.
 
-use halocline_core::{Counter, DType, Digest, Result, TILE_CELLS, Tiling, ensure, error};
+use halocline_core::{Counter, DType, Result, TILE_CELLS, Tiling, ensure, error};
 use halocline_store::Buffer;
 
 use super::{Source, serve::read_tiles};
 use crate::{
     Witnesses,
-    local::Sharing,
     wire::{BATCH_TILES, GetTiles, Named, StoredTile},
 };
 
@@ -142,12 +141,9 @@ impl Source {
         must_check: bool,
         take: impl FnOnce(Vec<StoredTile>) -> T + Clone + Send + 'static,
     ) -> Result<T> {
-        if must_check {
-            self.local.crowds.forget();
-        }
         let (workers, share, take_sent) = (self.local.workers(), self.account.share, take.clone());
         let sent = async {
-            let tiles = self.fetch_once(run, must_check).await?;
+            let tiles = Box::pin(self.fetch(run, must_check)).await?;
             Ok(workers.compute(share, move || take_sent(tiles)).await)
         };
         if !self.is_held {
@@ -158,16 +154,6 @@ impl Source {
         let own =
             workers.compute(share, move || read_tiles(&local, call, false, &account).map(take));
         self.own_or_sent(async { self.local.catalog.unless_stalled(own).await? }, sent).await
-    }
-
-    /// The same as [`Self::fetch`], but clients that read the same run at once share one.
-    async fn fetch_once(&self, run: &Run, must_check: bool) -> Result<Vec<StoredTile>> {
-        let (local, fetch) = (&self.local, Box::pin(self.fetch(run, must_check)));
-        if must_check || !self.is_for_client || local.settings.sharing == Sharing::Never {
-            return fetch.await;
-        }
-        let name = Digest::of_value(&(self.shard, run.brick, &run.part.region, &run.tiles));
-        local.crowds.share(name, &local.memory, fetch).await
     }
 
     /// Has a peer send a run.

@@ -46,11 +46,11 @@ impl ZarrView {
     }
 
     /// The chunk for the cells of a [`ZarrItem::Cells`]. Zarr's chunks are whole even at the edges.
-    pub fn pad(&self, region: &Region, cells: Vec<u8>) -> Vec<u8> {
+    pub fn pad(&self, region: &Region, cells: Bytes) -> Bytes {
         let chunks = &self.group.array.chunks;
         if region.shape() == *chunks {
             return cells;
         }
-        grid::padded((region, &cells), region, chunks, self.cell_bytes)
+        grid::padded((region, &cells), region, chunks, self.cell_bytes).into()
     }
 }

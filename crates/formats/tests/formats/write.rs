@@ -166,7 +166,7 @@ fn a_view_pads_its_edges_and_answers_only_its_own_keys() {
     for key in ["zarr.json", "a/zarr.json", "a/c/0/0", "a/c/0/1", "a/c/1/0", "a/c/1/1"] {
         let value = match view.get(key).unwrap() {
             ZarrItem::Bytes(bytes) => bytes.into(),
-            ZarrItem::Cells(region) => view.pad(&region, cells(&schema, &region)),
+            ZarrItem::Cells(region) => view.pad(&region, cells(&schema, &region).into()).to_vec(),
         };
         let path = folder.path().join(key);
         fs::create_dir_all(path.parent().unwrap()).unwrap();

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use halocline_core::{NodeId, Region};
-use halocline_engine::{Engine, Sharing};
+use halocline_engine::Engine;
 use halocline_platform::{Channel, Handler};
 use halocline_reference::Array;
 use halocline_sim::{Cluster, RELAY_SEEDS, Setup};
@@ -48,16 +48,9 @@ impl Handler for SlowSender {
     }
 }
 
-/// Its readers load the replicas as if each wanted other cells.
-fn without_sharing() -> Setup {
-    let mut setup = Setup::new(0);
-    setup.settings.sharing = Sharing::Never;
-    setup
-}
-
 #[test]
 fn readers_of_one_cell_are_spread_and_queued_and_share_their_calls_to_the_catalog() {
-    read_one_cell(without_sharing(), |Counts { catalog_calls, unsent, sent }| {
+    read_one_cell(false, |Counts { catalog_calls, unsent, sent }| {
         assert_eq!(sent.len(), 3);
         assert!(sent.values().all(|&sent| sent > READERS / 4), "{sent:?}");
         assert!(unsent.values().all(|&(_, peak)| peak <= 8), "{unsent:?}");
@@ -67,17 +60,18 @@ fn readers_of_one_cell_are_spread_and_queued_and_share_their_calls_to_the_catalo
 
 #[test]
 fn readers_of_one_cell_share_its_fetching() {
-    read_one_cell(Setup::new(0), |Counts { sent, .. }| {
+    read_one_cell(true, |Counts { sent, .. }| {
         assert!(sent.values().sum::<usize>() < READERS / 100, "{sent:?}");
     });
 }
 
-/// Has a crowd read through a node that lacks the cell.
-fn read_one_cell(setup: Setup, check: fn(&Counts)) {
+/// Has a crowd read through a node that lacks the cell. Unless the reading `is_shared`, they load
+/// the replicas as if each wanted other cells.
+fn read_one_cell(is_shared: bool, check: fn(&Counts)) {
     let counts = Arc::new(Mutex::new(Counts::default()));
     let counter = counts.clone();
     let cluster =
-        Cluster::with_handler(setup, move |engine| Arc::new(SlowSender(engine, counter.clone())));
+        Cluster::with_handler(Setup::new(0), move |engine| Arc::new(SlowSender(engine, counter.clone())));
     play(&cluster, async |_, source| {
         let has_shards = |node: &usize| {
             let prefix = format!("shards/{}.0.0/", source.cells.job);
@@ -85,10 +79,14 @@ fn read_one_cell(setup: Setup, check: fn(&Counts)) {
         };
         let outsider = (0..cluster.machines.len()).find(|node| !has_shards(node)).unwrap();
         *counts.lock() = Counts::default();
-        let crowd = cluster.ask(outsider, async |engine| {
+        let crowd = cluster.ask(outsider, async move |engine| {
             let read = async || {
                 let version = engine.catalog().open("a", None).await?;
-                engine.reader().read("ann", &version, &Region::of_shape(&[1, 1])).await
+                let (reader, cell) = (engine.reader(), Region::of_shape(&[1, 1]));
+                match is_shared {
+                    true => reader.read_shared("ann", &version, &cell).await.map(Vec::from),
+                    false => reader.read("ann", &version, &cell).await,
+                }
             };
             join_all((0..READERS).map(|_| read())).await.into_iter().collect()
         });
@@ -128,7 +126,7 @@ fn a_long_plan_reaches_its_workers_over_slow_links() {
 
 #[test]
 fn readers_of_cells_on_slow_links_leave_the_leader_in_place() {
-    let cluster = Cluster::new(without_sharing());
+    let cluster = Cluster::new(Setup::new(0));
     cluster.net.slow_links().honour_priority();
     read_cells_over_slow_links(&cluster);
 }
@@ -136,7 +134,7 @@ fn readers_of_cells_on_slow_links_leave_the_leader_in_place() {
 #[test]
 #[should_panic(expected = "the leader was deposed")]
 fn open_readers_of_cells_on_slow_links_that_ignore_priority_leave_the_leader_in_place() {
-    read_cells_over_slow_links(&Cluster::new(without_sharing()));
+    read_cells_over_slow_links(&Cluster::new(Setup::new(0)));
 }
 
 fn read_cells_over_slow_links(cluster: &Cluster) {

@@ -2,9 +2,10 @@
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
+use futures::future::try_join_all;
 use halocline_catalog::{JobState, Status, Version};
 use halocline_core::{ErrorKind, StageId};
-use halocline_engine::Verification;
+use halocline_engine::{Verification, unpack_pieces};
 use halocline_platform::sim::{Machine, NetFaults};
 use halocline_reference::Array;
 use halocline_sim::{Client, Cluster, Setup, repaired, settled};
@@ -371,5 +372,33 @@ fn a_read_takes_each_tile_from_a_copy_that_has_it_sound() {
             it.reader().read("me", &version, &version.schema.region).await
         };
         assert!(cluster.ask(0, read).await.unwrap() == vec![1; 96 << 16]);
+    });
+}
+
+#[test]
+fn an_answer_that_is_kept_for_a_crowd_hides_no_damage_from_a_checked_read() {
+    let cluster = Cluster::new(Setup::new(0));
+    play(&cluster, async |client, version| {
+        let tiles = |readers| {
+            let version = version.clone();
+            cluster.ask(0, async move |it| {
+                let read = |_| it.reader().read_pieces("me", &version, &version.schema.region);
+                Ok(try_join_all((0..readers).map(read)).await?.remove(0).concat())
+            })
+        };
+        let (dtype, region) = (version.schema.dtype, &version.schema.region);
+        let is_sound = |body: Vec<u8>| unpack_pieces(&body, (dtype, region), |_, _| ()).is_ok();
+        assert!(is_sound(tiles(5).await.unwrap()));
+        rot(&cluster.machines[..1], version.cells);
+        assert!(is_sound(tiles(1).await.unwrap()), "the answer was kept");
+
+        let of = version.clone();
+        let check = async move |it: halocline_engine::Engine| {
+            it.reader().check_copies("me", &of, &of.schema.region).await
+        };
+        cluster.ask(0, check).await.unwrap();
+        cluster.sleep(10 * SECOND).await;
+        repaired(client).await;
+        assert_sound(&cluster, &version).await;
     });
 }

@@ -1,23 +1,24 @@
-//! One fetch for all of a node's readers that want the same run at the same time.
+//! One answer for all of a node's clients that want the same cells at the same time.
 //!
-//! A run that nobody else asks for while it is on its way is not kept, so ordinary reads cost nothing
+//! An answer that nobody else asks for while it is on its way is not kept, so ordinary reads cost nothing
 //! more, and always see the disks as they are.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use halocline_core::{Digest, Result};
 use parking_lot::Mutex;
 use tokio::{sync::OnceCell, time::sleep};
 
-use crate::{local::Memory, wire::StoredTile};
+use crate::local::Memory;
 
-/// How long a run that several readers have wanted is kept for further ones.
+/// How long an answer that several readers have wanted is kept for further ones.
 const KEPT_FOR: Duration = Duration::from_secs(1);
 
 /// None if the fetch failed.
-type Fetched = Arc<OnceCell<Option<Vec<StoredTile>>>>;
+type Fetched = Arc<OnceCell<Option<Vec<Bytes>>>>;
 
-/// The runs that are on their way or kept, by the hashes of their names. Clones share them.
+/// The answers that are on their way or kept, by the hashes of their names. Clones share them.
 #[derive(Clone, Default)]
 pub struct Crowds(Arc<Mutex<BTreeMap<Digest, Wanted>>>);
 
@@ -27,7 +28,7 @@ struct Wanted {
     seats: usize,
 }
 
-/// A run stays until all its seats have been dropped.
+/// An answer stays until all its seats have been dropped.
 struct Seat {
     crowds: Crowds,
     name: Digest,
@@ -35,55 +36,55 @@ struct Seat {
 }
 
 impl Crowds {
-    /// The unchecked tiles of the run with this name, by `fetch` unless another reader has them coming.
+    /// The answer with this name, by `fetch` unless another reader has it coming.
     pub async fn share(
         &self,
         name: Digest,
         memory: &Memory,
-        fetch: impl Future<Output = Result<Vec<StoredTile>>>,
-    ) -> Result<Vec<StoredTile>> {
+        fetch: impl Future<Output = Result<Vec<Bytes>>>,
+    ) -> Result<Vec<Bytes>> {
         let (seat, mut fetch, mut own) = (self.seat(name), Some(fetch), None);
         let fetching =
             async { own.insert(fetch.take().expect("it is started once").await).clone().ok() };
         let shared = seat.fetched.get_or_init(|| fetching).await;
         match (own, shared) {
-            (Some(Ok(tiles)), _) => {
-                seat.keep_if_crowded(&tiles, memory);
-                Ok(tiles)
+            (Some(Ok(answer)), _) => {
+                seat.keep_if_crowded(&answer, memory);
+                Ok(answer)
             }
             (Some(failure), _) => {
                 seat.take_out();
                 failure
             }
-            (None, Some(tiles)) => Ok(tiles.clone()),
+            (None, Some(answer)) => Ok(answer.clone()),
             // This reader may know of other replicas.
             (None, None) => fetch.expect("it has not been started").await,
         }
     }
 
-    /// Has later readers fetch everything anew, since some tile was wrong.
+    /// Has later readers fetch everything anew, since some tile may be wrong.
     pub fn forget(&self) {
         self.0.lock().clear();
     }
 
     fn seat(&self, name: Digest) -> Seat {
-        let mut runs = self.0.lock();
+        let mut answers = self.0.lock();
         let wanted =
-            runs.entry(name).or_insert_with(|| Wanted { fetched: Arc::default(), seats: 0 });
+            answers.entry(name).or_insert_with(|| Wanted { fetched: Arc::default(), seats: 0 });
         wanted.seats += 1;
         Seat { crowds: self.clone(), name, fetched: wanted.fetched.clone() }
     }
 }
 
 impl Seat {
-    /// Changes its run's entry, unless that has been taken out. It is, once it has no seats.
+    /// Changes its answer's entry, unless that has been taken out. It is, once it has no seats.
     fn change<T>(&self, change: impl FnOnce(&mut usize) -> T) -> Option<T> {
-        let mut runs = self.crowds.0.lock();
+        let mut answers = self.crowds.0.lock();
         let wanted =
-            runs.get_mut(&self.name).filter(|it| Arc::ptr_eq(&it.fetched, &self.fetched))?;
+            answers.get_mut(&self.name).filter(|it| Arc::ptr_eq(&it.fetched, &self.fetched))?;
         let result = change(&mut wanted.seats);
         if wanted.seats == 0 {
-            runs.remove(&self.name);
+            answers.remove(&self.name);
         }
         Some(result)
     }
@@ -92,8 +93,8 @@ impl Seat {
         self.change(|seats| *seats = 0);
     }
 
-    fn keep_if_crowded(self, tiles: &[StoredTile], memory: &Memory) {
-        let bytes = tiles.iter().map(|it| (size_of_val(it) + it.cells.encoded.len()) as u64).sum();
+    fn keep_if_crowded(self, answer: &[Bytes], memory: &Memory) {
+        let bytes = answer.iter().map(|it| (size_of_val(it) + it.len()) as u64).sum();
         let is_crowded = self.change(|seats| *seats > 1) == Some(true);
         let Some(room) = is_crowded.then(|| memory.spare_room(bytes)).flatten() else {
             return self.take_out();
@@ -146,7 +147,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn only_a_run_that_a_crowd_has_wanted_is_kept_and_not_for_long() {
+    async fn only_an_answer_that_a_crowd_has_wanted_is_kept_and_not_for_long() {
         let node = Node::new();
         assert!(node.read(true).await && node.read(true).await);
         assert_eq!(node.fetches.take(), 2);
