@@ -1,6 +1,7 @@
 """Taking cells from whatever a user gives: with every mask, and on threads only if safe."""
 
 import io
+import itertools
 import os
 import threading
 from collections.abc import Callable, Sequence
@@ -11,6 +12,7 @@ from typing import Any
 import numpy as np
 
 from ._imported import imported
+from ._session import in_parallel
 from .errors import Invalid
 
 #: One lock for each process, since a library such as NetCDF's is unsafe even on different files.
@@ -46,28 +48,46 @@ class Slicer:
     def __init__(self, cells: Any) -> None:
         self._cells = cells
         dask = imported("dask")
-        self._is_dask = bool(dask and dask.is_dask_collection(cells))
-        self._is_safe = _has_safe_graph(cells) if self._is_dask else _is_thread_safe(cells)
-        scheduler = dask.config.get("scheduler", None) if dask and self._is_dask else None
-        if dask and self._is_dask:
+        self.is_dask = bool(dask and dask.is_dask_collection(cells))
+        self._is_safe = _has_safe_graph(cells) if self.is_dask else _is_thread_safe(cells)
+        scheduler = dask.config.get("scheduler", None) if dask and self.is_dask else None
+        if dask and self.is_dask:
             is_serial = scheduler in ("sync", "synchronous", "single-threaded", dask.get)
             self._is_safe &= not is_serial and dask.config.get("num_workers", None) != 1
         self._has_scheduler = bool(scheduler) and self._is_safe
-        self._runs_here = scheduler in _HERE
+        self._runs_here = scheduler in _HERE or not self._has_scheduler
+        distributed = imported("distributed")
+        self._is_distributed = scheduler in ("dask.distributed", "distributed") or bool(
+            distributed and isinstance(scheduler, distributed.Client)
+        )
 
     def __getitem__(self, key: Key) -> Any:
         with self._turn():
             return self._read(key)
 
     def shares_work(self) -> bool:
-        """Whether Dask would repeat much of its work if each block were computed by itself."""
-        return self._is_dask and self._runs_here and _has_shared_tasks(_dask_array(self._cells))
+        """Whether Dask would repeat work if each block were computed by itself."""
+        can_share = self.is_dask and (self._runs_here or self._is_distributed)
+        return can_share and _has_shared_tasks(_dask_array(self._cells))
 
     def each_block(self, key: Key, take: Callable[[Key, Any], None]) -> None:
         """Computes a box as one Dask graph, and hands over each block with its place in the box."""
-        scheduler = "threads" if self._is_safe else "synchronous"
-        with self._turn():
-            _dask_array(self._cells)[key].store(_Taker(take), lock=False, scheduler=scheduler)
+        array = _dask_array(self._cells)[key]
+        if self._runs_here:
+            scheduler = "threads" if self._is_safe else "synchronous"
+            with self._turn():
+                array.store(_Taker(take), lock=False, scheduler=scheduler)
+        else:
+            # The workers keep the blocks until they have been fetched.
+            held = array.persist()
+            futures = dict(held.__dask_graph__())
+            edges = [[0, *itertools.accumulate(lengths)] for lengths in held.chunks]
+
+            def fetch(block: tuple[int, ...]) -> None:
+                place = tuple(slice(*it[at : at + 2]) for it, at in zip(edges, block, strict=True))
+                take(place, np.asanyarray(futures[held.name, *block].result()))
+
+            in_parallel(fetch, list(np.ndindex(held.numblocks)))
 
     def _turn(self) -> AbstractContextManager[object]:
         return (
@@ -76,7 +96,7 @@ class Slicer:
 
     def _read(self, key: Key) -> Any:
         cells = self._cells[key]
-        if self._is_dask:
+        if self.is_dask:
             # Dask would start a pool for each of our threads, and each of those hoards memory.
             cells = cells.compute(**{} if self._has_scheduler else {"scheduler": "synchronous"})
         return np.asanyarray(cells)
@@ -100,8 +120,8 @@ def _dask_array(cells: Any) -> Any:
 
 
 def _has_shared_tasks(array: Any) -> bool:
-    """Whether the first block shares a third of its tasks with a neighbour, as after a rechunk."""
-    graph, first = array.__dask_graph__(), (0,) * array.ndim
+    """Whether some blocks near the start or the middle share a task, as after a rechunk."""
+    graph = array.__dask_graph__()
     if not hasattr(graph, "cull"):
         return False
 
@@ -109,9 +129,13 @@ def _has_shared_tasks(array: Any) -> bool:
         # Other keys than tuples stand for whole files or arrays, which cost nothing to repeat.
         return {key for key in graph.cull({(array.name, *block)}) if isinstance(key, tuple)}
 
-    own, axes = tasks(first), [axis for axis, count in enumerate(array.numblocks) if count > 1]
-    neighbours = ((*first[:axis], 1, *first[axis + 1 :]) for axis in axes)
-    return any(3 * len(own & tasks(block)) >= len(own) for block in neighbours)
+    def shares(block: tuple[int, ...]) -> bool:
+        own, axes = tasks(block), [axis for axis, at in enumerate(block) if at < last[axis]]
+        neighbours = ((*block[:axis], block[axis] + 1, *block[axis + 1 :]) for axis in axes)
+        return any(own & tasks(neighbour) for neighbour in neighbours)
+
+    last = [count - 1 for count in array.numblocks]
+    return any(map(shares, {(0,) * array.ndim, tuple(at // 2 for at in last)}))
 
 
 def _has_safe_graph(cells: Any) -> bool:

@@ -8,6 +8,7 @@ If its chunks rest on the same work, as after a rechunk, a band is one computati
 import bisect
 import itertools
 import math
+import shutil
 import tempfile
 import threading
 from collections.abc import Callable, Iterator, Sequence
@@ -58,14 +59,24 @@ def each_part(
     dtype: np.dtype[Any],
     send: Callable[[int, NDArray[Any]], T],
     sweep: Sweep | None = None,
+    is_costly: bool = False,
 ) -> list[T]:
-    """Hands each part's number and cells to `send`, on a few threads. The parts form a grid."""
+    """Hands each part's number and cells to `send`, on a few threads. The parts form a grid.
+
+    Chunks that are only read may be read twice, which is cheaper than the temporary file. Those that
+    are costly may not.
+    """
     axes = zip(*parts, strict=True)
     grid = [sorted({end for span in axis for end in (span.start, span.stop)}) for axis in axes]
     largest = max((math.prod(map(len, part)) for part in parts), default=1) * dtype.itemsize
     width = min(FLIGHT_BYTES // largest, PARALLEL_CALLS)
     sweep = sweep if len(parts) > 1 else None
-    if not parts or chunks is None or (not sweep and math.prod(map(_repeats, grid, chunks)) <= 2):
+    most = 1 if is_costly else 2
+    if (
+        not parts
+        or chunks is None
+        or (not sweep and math.prod(map(_repeats, grid, chunks)) <= most)
+    ):
         return in_parallel(lambda n: send(n, compute(parts[n])), range(len(parts)), width)
     numbers = {part: number for number, part in enumerate(parts)}
 
@@ -79,7 +90,10 @@ def each_part(
                 in_parallel(lambda box: spool.add(box, compute(box)), batches)
             return spool.drain(lambda box, cells: (numbers[box], send(numbers[box], cells)), width)
 
-    bands = _bands(grid, chunks, dtype.itemsize, MOST_BAND_BYTES if sweep else USUAL_BAND_BYTES)
+    room = min(MOST_BAND_BYTES, shutil.disk_usage(tempfile.gettempdir()).free // 2)
+    bands = _bands(
+        grid, chunks, dtype.itemsize, room if sweep else min(room, USUAL_BAND_BYTES), room
+    )
     results = dict(pair for band in bands for pair in spooled(band))
     return [results[number] for number in range(len(parts))]
 
@@ -93,7 +107,7 @@ def _repeats(parts: Sequence[int], chunks: Sequence[int]) -> float:
     return work / (parts[-1] - parts[0])
 
 
-def _bands(grid: Edges, chunks: Edges, size: int, usual: int) -> Iterator[Edges]:
+def _bands(grid: Edges, chunks: Edges, size: int, usual: int, most: int) -> Iterator[Edges]:
     """Halves the grid of parts wherever that cuts through the fewest chunks."""
 
     def waste(axis: int) -> float:
@@ -103,12 +117,12 @@ def _bands(grid: Edges, chunks: Edges, size: int, usual: int) -> Iterator[Edges]
 
     total = size * math.prod(edges[-1] - edges[0] for edges in grid)
     axis = min((a for a, edges in enumerate(grid) if len(edges) > 2), key=waste, default=None)
-    if axis is None or total <= (usual if waste(axis) < 1.1 else MOST_BAND_BYTES):
+    if axis is None or total <= (usual if waste(axis) < 1.1 else most):
         yield grid
         return
     middle = len(grid[axis]) // 2
     for half in (grid[axis][: middle + 1], grid[axis][middle:]):
-        yield from _bands([*grid[:axis], half, *grid[axis + 1 :]], chunks, size, usual)
+        yield from _bands([*grid[:axis], half, *grid[axis + 1 :]], chunks, size, usual, most)
 
 
 def _batches(band: Edges, chunks: Edges, size: int) -> list[Box]:

@@ -53,12 +53,17 @@ class Source:
     def _slicer(self) -> Slicer:
         return Slicer(self.cells)
 
+    @property
+    def is_computed(self) -> bool:
+        """Whether its chunks come from a Dask graph, which may do any amount of work."""
+        return self._slicer.is_dask
+
     def read(self, box: Box) -> NDArray[Any]:
         """The cells of a box, as they are sent."""
         return self._decoded(self._slicer[_key(box)], box)
 
     def sweep(self) -> Sweep | None:
-        """The way to compute many blocks together, if that spares Dask much work."""
+        """The way to compute many blocks together, if that spares Dask any work."""
 
         def each_block(band: Box, take: Callable[[Box, NDArray[Any]], None]) -> None:
             def place(key: Key, block: Any) -> None:
@@ -133,7 +138,13 @@ def upload(session: Session, name: str, source: Source) -> Json:
     try:
         boxes = [tuple(range(*axis) for axis in part["ranges"]) for part in parts]
         hashes = each_part(
-            boxes, chunk_edges(source.cells), source.read, dtype, send, source.sweep()
+            boxes,
+            chunk_edges(source.cells),
+            source.read,
+            dtype,
+            send,
+            source.sweep(),
+            source.is_computed,
         )
         if source.marks:
             source.marks.announce()

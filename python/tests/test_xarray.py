@@ -139,11 +139,35 @@ def test_a_put_computes_each_dask_chunk_once_if_it_has_room(
     assert_same(array.read(), np.arange(150 * 7200.0).reshape(150, 60, 120))
 
 
-def test_a_put_computes_the_source_of_a_rechunked_array_once(client: halocline.Client) -> None:
+@pytest.mark.parametrize("steps", [0, 30])
+@pytest.mark.parametrize("chunks", [{"time": -1, "lat": 6}, {"time": 50}, {"time": 7, "lon": 50}])
+def test_a_put_computes_the_source_of_a_rechunked_array_once(
+    client: halocline.Client, chunks: dict[str, int], steps: int
+) -> None:
     computed: Counter[int] = Counter()
-    array = client.put(fresh(), maps(150, computed).chunk(time=-1, lat=6))
+    data = maps(150, computed).chunk(time=75 if "lat" in chunks else 10).chunk(chunks)
+    for _ in range(steps):
+        data = data + 1
+    array = client.put(fresh(), data)
     assert set(computed.values()) == {1}
-    assert_same(array.read(), np.arange(150 * 7200.0).reshape(150, 60, 120))
+    assert_same(array.read(), np.arange(150 * 7200.0).reshape(150, 60, 120) + steps)
+
+
+def test_distributed_workers_compute_the_source_of_a_rechunked_array_once(
+    client: halocline.Client, tmp_path: Path
+) -> None:
+    def note(block: NDArray[Any], block_id: tuple[int, ...]) -> NDArray[Any]:
+        with (tmp_path / str(block_id[0])).open("a") as file:
+            file.write("x")
+        return block
+
+    cells = np.arange(150 * 7200.0).reshape(150, 60, 120)
+    lazy = dask.array.from_array(cells, (15, 60, 120)).map_blocks(note, meta=cells[:0])
+    options = {"n_workers": 2, "threads_per_worker": 1, "dashboard_address": None}
+    with distributed.Client(host="127.0.0.1", **options):
+        array = client.put(fresh(), lazy.rechunk((150, 6, 120)))
+    assert [path.read_text() for path in tmp_path.iterdir()] == ["x"] * 10
+    assert_same(array.read(), cells)
 
 
 def test_a_put_holds_little_of_a_lazy_array(
