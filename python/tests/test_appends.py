@@ -39,6 +39,21 @@ def test_monthly_means_follow_an_archive(client: halocline.Client) -> None:
         xr.testing.assert_allclose(means.to_xarray(), expected, atol=1e-6)
 
 
+def test_other_means_of_an_archive_do_not_hide_its_monthly_ones(client: halocline.Client) -> None:
+    whole = sea(9001)
+    archive = client.put("decades", whole[:-1], chunks={"time": 1})
+    archive.resample(time="MS").mean().submit("each-month").result()
+    others = [archive, archive.resample(time="YS"), archive.groupby("time.month")]
+    for number, other in enumerate(others):
+        other.mean("time").submit(f"other-means{number}").result()
+    archive = client.put("decades", whole[-1:], append_dim="time")
+    job = archive.resample(time="MS").mean().submit("each-month")
+    xr.testing.assert_allclose(
+        job.result().to_xarray(), whole.resample(time="MS").mean(), atol=1e-6
+    )
+    assert job.stats["chunks_reused"] > 0
+
+
 def test_appends_to_an_output_leave_its_history(client: halocline.Client) -> None:
     whole = sea()
     output = (client.put("part", whole[:38]) + 0).submit("joined").result()

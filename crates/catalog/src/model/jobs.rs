@@ -6,8 +6,8 @@ use std::{
 };
 
 use halocline_core::{
-    Digest, Error, Formula, JobId, Layout, NodeId, Peer, Placement, Program, Protect, Region,
-    Stage, StageId, Stripe,
+    Action, Digest, Error, Formula, JobId, Layout, NodeId, Operator, Peer, Placement, Program,
+    Protect, Reduce, Region, Stage, StageId, Stripe,
 };
 use serde::{Deserialize, Serialize};
 
@@ -212,7 +212,7 @@ impl Submission {
             return Digest::of_value(&self.output).number() as u64;
         };
         let formulas = self.program.stages[..=stage as usize].iter().filter_map(Stage::formula);
-        let operators = formulas.flat_map(|formula| {
+        let operators = formulas.clone().flat_map(|formula| {
             let across = |it: &Region| it.with(self.layout_for(formula).time_axis, 0..0);
             formula
                 .operators
@@ -220,8 +220,19 @@ impl Submission {
                 .map(move |it| (it.outline(), across(&it.domain), across(&it.wanted)))
         });
         let names: Vec<_> = sources.iter().map(|source| &source.name).collect();
-        Digest::of_value(&(names, operators.collect::<Vec<_>>())).number() as u64
+        let key = Digest::of_value(&(names, operators.collect::<Vec<_>>()));
+        let groupings = formulas.flat_map(|formula| &formula.operators).filter_map(grouping);
+        groupings.fold(key, |key, it| Digest::of_value(&(key, it))).number() as u64
     }
+}
+
+/// What tells a reduction's groups from others, and stays as its axis grows: whether they are periods,
+/// and the lengths of their first two runs.
+fn grouping(operator: &Operator) -> Option<(bool, Vec<usize>)> {
+    let Action::Reduce(Reduce { groups: Some(groups), .. }) = &operator.action else { return None };
+    let mut runs = Vec::from_iter(groups.chunk_by(u32::eq).take(3).map(<[_]>::len));
+    runs.pop();
+    Some((groups.is_sorted(), runs))
 }
 
 /// A job's record.
