@@ -10,6 +10,7 @@ from .everyday import EVERYDAY_JOBS
 from .faults import FAULTS
 from .jobs import JOBS, MAIN_JOBS
 from .stencils import STENCIL_JOBS, STENCIL_PRESETS
+from .traffic import TRAFFIC
 
 #: A link's rate, as a multiple of that of all a node's disks.
 LINKS = {"flash": 0.1, "thin": 0.25, "half": 0.5, "two-thirds": 2 / 3, "even": 1, "fat": 3}
@@ -82,7 +83,7 @@ def parse() -> Options:
     add(
         "--jobs",
         nargs="+",
-        choices=[*JOBS, *EVERYDAY_JOBS, *STENCIL_JOBS, DAY, UPKEEP],
+        choices=[*JOBS, *EVERYDAY_JOBS, *STENCIL_JOBS, *TRAFFIC, DAY, UPKEEP],
         default=list(MAIN_JOBS),
         help="what to time",
     )

@@ -1,6 +1,7 @@
 """One timed run, on a cluster of its own."""
 
 import math
+import random
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, nullcontext
@@ -17,6 +18,7 @@ from .options import DAY, UPKEEP, Options
 from .speeds import dealing
 from .stencils import STENCIL_JOBS
 from .trace import tracing
+from .traffic import TRAFFIC, Trial
 from .upkeep import time_upkeep
 
 #: The limit allows for one whole copy of the output, and the parity that would survive two losses.
@@ -43,6 +45,8 @@ def measure(build: Path, job: str, seed: int, links: list[Link], options: Option
         elif job == UPKEEP:
             with _conditions(cluster, options):
                 figures, details = time_upkeep(cluster, source, seed), source
+        elif job in TRAFFIC:
+            figures, details = _time_traffic(cluster, source, (job, seed), options), source
         else:
             jobs = JOBS | EVERYDAY_JOBS | STENCIL_JOBS
             figures, details = _time_job(cluster, source, jobs[job], options)
@@ -112,6 +116,18 @@ def _time_job(cluster: Cluster, source: Json, job: Job, options: Options) -> tup
     if not figures["checked"]:
         raise SystemExit("no cell was checked; lower --parts")
     return figures, done["stats"]
+
+
+def _time_traffic(
+    cluster: Cluster, source: Json, run: tuple[str, int], options: Options
+) -> Figures:
+    (job, seed), flags = run, " ".join(options.job_flags)
+    protect = next((it for it in ("parity", "copies") if it in flags), "auto")
+    trial = Trial(
+        cluster, source, random.Random(seed), lambda: _conditions(cluster, options), protect
+    )
+    TRAFFIC[job](trial)
+    return trial.figures
 
 
 def _time_day(cluster: Cluster, source: Json, seed: int, options: Options) -> tuple[Figures, Json]:
