@@ -334,8 +334,9 @@ impl<'a> Client<'a> {
     /// Reads a box of a version, which must be exactly right unless the version has gone.
     pub async fn read(&self, version: &Version, region: &Region) {
         let (of, part) = (version.clone(), region.clone());
-        let cells =
-            self.insist("cells", async move |engine| engine.reader().read_shared(USER, &of, &part).await.map(Vec::from));
+        let cells = self.insist("cells", async move |engine| {
+            engine.reader().read_shared(USER, &of, &part).await.map(Vec::from)
+        });
         match cells.await {
             Ok(cells) => {
                 let expected = self.ledger.borrow().expected(version);

@@ -10,8 +10,8 @@ use futures::{future::try_join, task::AtomicWaker};
 use halocline_core::{BrickId, DType, Digest, Result, ShardId, Tiling};
 use halocline_platform::Account;
 use halocline_store::{
-    Buffer, Contents, Draft, Entry, Key, Packer, Size,
-    parity::{Attestation, Folder, Imprint, StoredForm},
+    Buffer, Contents, Draft, Entry, Inheritance, Key, Packer, Size,
+    parity::{Attestation, Folder, Imprint, Member, Signatures, StoredForm},
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,8 @@ struct Shared {
     local: LocalNode,
     account: Account,
     folder: Mutex<Folder>,
+    /// The sums that it shares with an earlier row.
+    shared: Mutex<Option<Inheritance>>,
     writer: AtomicWaker,
 }
 
@@ -51,22 +53,23 @@ impl LocalNode {
     pub(crate) async fn write_row<T, F: Future<Output = Result<T>>>(
         &self,
         (shard, number): (ShardId, BrickId),
-        folder: Folder,
+        (folder, shared): (Folder, Option<Inheritance>),
         account: &Account,
         feed: impl FnOnce(Row) -> F,
-    ) -> Result<(WrittenRow, T)> {
+    ) -> Result<(WrittenRow, Signatures, T)> {
         let bytes = folder.memory_bytes() + Draft::memory_bytes();
         let memory = self.memory.rows.reserve_share(account.share, bytes).await;
         let ((dtype, tiling), folder, writer) = (folder.form(), folder.into(), AtomicWaker::new());
         let form = Form { dtype, tiling, rim: None };
-        let row =
-            Row(Shared { local: self.clone(), account: account.clone(), folder, writer }.into());
+        let (local, shared) = (self.clone(), shared.into());
+        let row = Row(Shared { local, account: account.clone(), folder, shared, writer }.into());
         let writing = async {
             let key = poll_fn(|context| row.poll(context, |folder| folder.key(number))).await;
             self.write_holding(memory, shard, key, form, Box::new(row.clone()), account).await
         };
         let ((entry, size, _), fed) = try_join(writing, feed(row.clone())).await?;
-        Ok((WrittenRow { entry, size, attestation: row.attestation() }, fed))
+        let signatures = row.0.folder.lock().signatures().clone();
+        Ok((WrittenRow { entry, size, attestation: row.attestation() }, signatures, fed))
     }
 
     /// Finds the imprint of a stored brick.
@@ -76,11 +79,7 @@ impl LocalNode {
         entry: Entry,
         account: &Account,
     ) -> Result<Imprint> {
-        let mut imprint = Imprint::default();
-        for (number, form) in (0..).zip(self.read_forms(shard, entry, account).await?) {
-            imprint.add(Imprint::of_tile(entry.key, number, form));
-        }
-        Ok(imprint)
+        Ok(Imprint::of_tiles(entry.key, &self.read_forms(shard, entry, account).await?))
     }
 
     /// The forms in which a brick's tiles were written, by number.
@@ -110,7 +109,8 @@ impl Row {
         self.0.folder.lock().attestation().expect("all its sums have been written")
     }
 
-    fn change<T>(&self, change: impl FnOnce(&mut Folder) -> T) -> T {
+    /// Does some brief work on its folder, on this thread.
+    pub fn change<T>(&self, change: impl FnOnce(&mut Folder) -> T) -> T {
         let mut folder = self.0.folder.lock();
         let (changed, is_ready) = (change(&mut folder), folder.is_ready());
         drop(folder);
@@ -120,7 +120,15 @@ impl Row {
         changed
     }
 
-    /// Adds all the tiles of the brick at a data place. They are encoded, and are not stored.
+    /// Notes that a data place has the brick that it had in the row which this one revises.
+    pub fn keep(&self, place: usize, Member { key, contents, .. }: &Member) {
+        self.change(|folder| {
+            folder.begin(place, *key);
+            folder.end(place, contents.clone());
+        });
+    }
+
+    /// Adds the new tiles of the brick at a data place. They are encoded, and are not stored.
     pub async fn fold(
         &self,
         (place, key): (usize, Key),
@@ -132,16 +140,14 @@ impl Row {
         self.0.writer.wake();
         let packer = Packer::detached(dtype, tiling, local.settings.compress);
         let (slabs, bytes) = (producer.slab_keys(), producer.memory_bytes());
-        let (row, imprint) = (self.clone(), Imprint::default());
-        let folding = Folding { row, place, key, producer, packer, imprint };
+        let folding = Folding { row: self.clone(), place, producer, packer };
         let poll_ready: PollReady<Folding> = |it, context| it.producer.poll_ready(context);
-        let Folding { producer, packer, imprint, .. } =
+        let Folding { producer, packer, .. } =
             local.in_steps(account, bytes, folding, poll_ready, Folding::advance).await?;
         let total_hashes = producer.total_hashes();
         let contents =
             Contents { slabs, total_hashes: total_hashes.clone(), ..packer.contents().clone() };
-        let entry = Entry { key, hash: contents.hash() };
-        self.change(|folder| folder.end(place, contents));
+        let (entry, imprint) = self.change(|folder| folder.end(place, contents));
         Ok(FoldedBrick { entry, total_hashes, imprint })
     }
 }
@@ -156,6 +162,10 @@ impl Producer for Row {
         self.poll(context, |folder| folder.is_ready().then_some(Ok(())))
     }
 
+    fn inheritance(&mut self) -> Option<Inheritance> {
+        self.0.shared.lock().take()
+    }
+
     fn total_hashes(&self) -> Vec<Digest> {
         self.attestation().to_hashes()
     }
@@ -165,18 +175,15 @@ impl Producer for Row {
 struct Folding {
     row: Row,
     place: usize,
-    key: Key,
     producer: Box<dyn Producer>,
     packer: Packer,
-    imprint: Imprint,
 }
 
 impl Folding {
     fn advance(&mut self) -> Result<bool> {
         let has_more = self.producer.advance(&mut self.packer)?;
         if let Some((number, encoded)) = self.packer.take_latest() {
-            let form = self.row.change(|folder| folder.fold(self.place, number, encoded));
-            self.imprint.add(Imprint::of_tile(self.key, number, form));
+            self.row.change(|folder| folder.fold(self.place, number, encoded));
         }
         Ok(has_more)
     }

@@ -90,5 +90,5 @@ async fn write(
         }
         try_join_all(folding).await
     };
-    Ok(local.write_row(row, folder, account, feed).await?.0.entry)
+    Ok(local.write_row(row, (folder, None), account, feed).await?.0.entry)
 }

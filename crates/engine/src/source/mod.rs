@@ -61,16 +61,7 @@ impl Source {
         let peers = nodes.iter().filter(|&node| node != local.me()).cloned().collect();
         let (local, account) = (local.clone(), account.clone());
         let (voters, rebuilder) = (None, None);
-        Self {
-            local,
-            shard,
-            peers,
-            is_held: false,
-            bricks_in_turn: 0,
-            voters,
-            rebuilder,
-            account,
-        }
+        Self { local, shard, peers, is_held: false, bricks_in_turn: 0, voters, rebuilder, account }
     }
 
     /// A member of a stripe, all of whose bytes are to come from the other places.

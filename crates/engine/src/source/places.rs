@@ -83,9 +83,9 @@ impl Places {
 }
 
 impl Source {
-    /// The index of one of a parity shard's rows.
-    pub async fn row_index(&self, row: Entry) -> Result<RowIndex> {
-        Ok(read_index(self, &Manifest([(row.key.brick, row)].into()), row.key.brick).await?.index)
+    /// The head of one of a parity shard's rows.
+    pub async fn row_head(&self, row: Entry) -> Result<RowHead> {
+        read_index(self, &Manifest([(row.key.brick, row)].into()), row.key.brick).await
     }
 }
 

@@ -3,21 +3,29 @@
 //! Rows are opened in one order, and each member goes through them at its own pace. Its holder and
 //! the other keeper take its bricks in that order too, so the three can share one reading.
 //!
-//! A row is reused whole or not at all. Its index has all that a vote on its members needs. After a
-//! restart, the rows that were finished are taken up from the run's logbook.
+//! An earlier row is linked if none of its members has changed, and [revised](revise) if little has.
+//! Its index has all that a vote on its members needs. After a restart, the rows that were finished
+//! are taken up from the run's logbook.
+
+mod revise;
 
 use std::collections::BTreeMap;
 
-use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
-use halocline_core::{BrickId, Digest, Result, ShardId, error};
+use futures::{
+    FutureExt, StreamExt, TryStreamExt,
+    future::{OptionFuture, try_join_all},
+    stream,
+};
+use halocline_core::{BrickId, Digest, NodeId, Result, ShardId, error};
 use halocline_store::{
     Key, Manifest, Size,
-    parity::{Attestation, Folder, Imprint, Parity},
+    parity::{Attestation, Folder, Imprint, Member, Parity},
 };
 use tokio::sync::Semaphore;
 
 use super::{
-    context::{Context, Made, Origin},
+    balance::PendingTerm,
+    context::{Context, Made, Origin, StoredBrick},
     makers::{FormulaMaker, Maker},
     reuse::Reuse,
 };
@@ -37,6 +45,9 @@ type RowPlan = (BrickId, Vec<Option<BrickId>>);
 /// A row, and its bricks with their places.
 type MadeRow = (WrittenRow, Vec<(usize, Made)>);
 
+/// By data place, the key of a row's brick and what its carries add to the balance.
+type Identities = Vec<Option<(Key, PendingTerm)>>;
+
 struct Keeper<'a> {
     context: &'a Context,
     maker: &'a FormulaMaker,
@@ -44,6 +55,8 @@ struct Keeper<'a> {
     /// Held while a row's key is found, so that those which cannot be linked are still opened in order.
     identifying: Semaphore,
     parity: Parity,
+    /// By data place.
+    holders: &'a [NodeId],
     shard: ShardId,
     /// The hash of the stripe.
     stripe: Digest,
@@ -78,6 +91,7 @@ pub async fn keep(
         reuse: maker.reuse(),
         identifying: Semaphore::new(*lanes),
         parity: Parity::BOTH[which],
+        holders: plan.holders(),
         shard,
         stripe: Digest::of_value(stripe),
         lanes: bricks.iter().map(|_| Semaphore::new(plan.bricks_at_once())).collect(),
@@ -144,8 +158,8 @@ fn rows_in_order(row_of: impl Fn(BrickId) -> BrickId, members: &[Vec<BrickId>]) 
 
 impl Keeper<'_> {
     async fn make(&self, row: RowPlan) -> Result<MadeRow> {
-        let made = match self.link(&row).await? {
-            Some(linked) => linked,
+        let made = match self.reuse_earlier(&row).await? {
+            Some(made) => made,
             None => self.write(row).await?,
         };
         self.reuse.logbook.note(self.shard, made.0.entry, &(self.stripe, &made));
@@ -167,45 +181,67 @@ impl Keeper<'_> {
         progress.note_folded();
     }
 
-    /// Links an earlier row whose members all have the keys that they would get now.
-    async fn link(&self, (number, bricks): &RowPlan) -> Result<Option<MadeRow>> {
-        let Context { local, plan, resources, .. } = self.context;
+    /// Links or revises an earlier row of the same lineage.
+    async fn reuse_earlier(&self, row @ (number, bricks): &RowPlan) -> Result<Option<MadeRow>> {
         let turn = self.identifying.acquire().await;
-        let in_lineage = |brick| plan.brick_key(brick, Digest::default());
-        let mut keys =
-            Vec::from_iter(bricks.iter().map(|it| it.map_or(Key::default(), in_lineage)));
-        if self.reuse.latest_in(self.parity.key(*number, &keys).lineage_key).is_none() {
+        let in_lineage = |brick| self.context.plan.brick_key(brick, Digest::default());
+        let keys = Vec::from_iter(bricks.iter().map(|it| it.map_or(Key::default(), in_lineage)));
+        let Some(earlier) = self.reuse.latest_in(self.parity.key(*number, &keys).lineage_key)
+        else {
             return Ok(None);
-        }
-        let identify =
-            |at: usize| Some(self.maker.identify(bricks[at]?).map_ok(move |it| (at, it)));
-        let members = try_join_all(Vec::from_iter((0..bricks.len()).filter_map(identify))).await?;
+        };
+        let identify = |brick: &Option<BrickId>| {
+            OptionFuture::from(brick.map(|it| self.maker.identify(it))).map(Option::transpose)
+        };
+        let members = try_join_all(Vec::from_iter(bricks.iter().map(identify))).await?;
+        let keys = members.iter().map(|it| it.as_ref().map_or(Key::default(), |(key, _)| *key));
+        let key = self.parity.key(*number, &Vec::from_iter(keys));
+        let Some(same) = self.reuse.find_row(key) else {
+            return Box::pin(self.revise(row, members, earlier, turn)).await;
+        };
         drop(turn);
-        members.iter().for_each(|(place, (key, _))| keys[*place] = *key);
-        let linking = self.reuse.link_row(self.shard, self.parity.key(*number, &keys));
-        let Some(row) = linking.await else { return Ok(None) };
-        let own = Source::new(local, self.shard, &[], resources.output_account()).held(true);
-        let index = own.row_index(row.entry).await?;
+        self.link(same, members).await
+    }
+
+    /// Links an earlier row whose members all have the keys that they would get now.
+    async fn link(&self, earlier: StoredBrick, members: Identities) -> Result<Option<MadeRow>> {
+        let Some(row) = self.reuse.link_row(earlier, self.shard).await else { return Ok(None) };
+        let index = self.own(self.shard).row_head(row.entry).await?.index;
         let mut made = Vec::new();
-        for (place, (key, term)) in members {
+        for (place, identity) in members.into_iter().enumerate() {
+            let Some((key, term)) = identity else { continue };
             let member =
                 index.members.get(place).and_then(Option::as_ref).filter(|it| it.key == key);
             let member =
                 member.ok_or_else(|| error!(Unavailable, "a kept row has other bricks"))?;
-            let (balance, imprint) =
-                (term.complete(&member.contents.total_hashes), member.imprint());
-            let linked = Made::new(member.entry(), Size::linked(0), Origin::Linked);
-            made.push((place, Made { balance, imprint, ..linked }));
-            self.count(key.brick);
+            made.push((place, self.unchanged(member, term)));
         }
+        self.renew_signatures(row.entry, &index).await;
         Ok(Some((row, made)))
     }
 
-    async fn write(&self, (number, bricks): RowPlan) -> Result<MadeRow> {
-        let Context { local, plan, resources, .. } = self.context;
+    /// Votes on a brick as an earlier row has it.
+    fn unchanged(&self, member: &Member, term: PendingTerm) -> Made {
+        self.count(member.key.brick);
+        let (balance, imprint) = (term.complete(&member.contents.total_hashes), member.imprint());
+        Made { balance, imprint, ..Made::new(member.entry(), Size::linked(0), Origin::Linked) }
+    }
+
+    fn own(&self, shard: ShardId) -> Source {
+        let Context { local, resources, .. } = self.context;
+        Source::new(local, shard, &[], resources.output_account()).held(true)
+    }
+
+    fn folder(&self, bricks: &[Option<BrickId>]) -> Folder {
+        let plan = &self.context.plan;
         let tiling = |brick| plan.layout().tiling(&plan.cells_of(brick));
         let tilings = Vec::from_iter(bricks.iter().map(|brick| brick.map(tiling)));
-        let folder = Folder::new(self.parity, plan.stage().dtype, &tilings);
+        Folder::new(self.parity, plan.stage().dtype, &tilings)
+    }
+
+    async fn write(&self, (number, bricks): RowPlan) -> Result<MadeRow> {
+        let Context { local, resources, .. } = self.context;
+        let (start, account) = ((self.folder(&bricks), None), resources.output_account());
         let fold = |row: Row, place: usize, brick| async move {
             let _lane = self.lanes[place].acquire().await;
             let made = self.maker.fold(brick, &row, place).await?;
@@ -217,6 +253,9 @@ impl Keeper<'_> {
                 (0..bricks.len()).filter_map(|at| Some(fold(row.clone(), at, bricks[at]?)));
             try_join_all(Vec::from_iter(folding))
         };
-        local.write_row((self.shard, number), folder, resources.output_account(), feed).await
+        let (row, signatures, made) =
+            local.write_row((self.shard, number), start, account, feed).await?;
+        self.store_signatures(row.entry, &signatures);
+        Ok((row, made))
     }
 }

@@ -70,8 +70,9 @@ fn readers_of_one_cell_share_its_fetching() {
 fn read_one_cell(is_shared: bool, check: fn(&Counts)) {
     let counts = Arc::new(Mutex::new(Counts::default()));
     let counter = counts.clone();
-    let cluster =
-        Cluster::with_handler(Setup::new(0), move |engine| Arc::new(SlowSender(engine, counter.clone())));
+    let cluster = Cluster::with_handler(Setup::new(0), move |engine| {
+        Arc::new(SlowSender(engine, counter.clone()))
+    });
     play(&cluster, async |_, source| {
         let has_shards = |node: &usize| {
             let prefix = format!("shards/{}.0.0/", source.cells.job);

@@ -1,6 +1,7 @@
 //! Jobs whose earlier work is not on the replicas of their source.
 
 mod losses;
+mod revisions;
 
 use std::sync::{
     Arc,
@@ -118,7 +119,7 @@ fn a_repeated_job_computes_nothing_on_holders_or_keepers() {
 }
 
 #[test]
-fn a_nightly_rerun_folds_only_the_last_rows_and_its_version_stands_alone() {
+fn a_nightly_rerun_folds_only_the_last_tiles_and_its_version_stands_alone() {
     let cluster = striping();
     play(&cluster, async |client, _| {
         let mut source = archive(client).await;
@@ -129,15 +130,9 @@ fn a_nightly_rerun_folds_only_the_last_rows_and_its_version_stands_alone() {
             let (output, _, tiles) = counted(client, &source, &cumsum()).await;
             let stripes = locate(&cluster, &output).await.stripes;
             assert_eq!(stripes, locate(&cluster, &first).await.stripes);
-            let (layout, region) = (&output.layout, &output.schema.region);
-            let row = |brick| {
-                let stripe = stripes.iter().find(|it| it.members.contains(&layout.shard_of(brick)));
-                stripe.map(|it| (it.number, it.row_of(brick))).unwrap()
-            };
-            let changed = Vec::from_iter(layout.bricks(&region.with(0, day..day + 1)).map(row));
-            let folded = layout.bricks(region).filter(|&brick| changed.contains(&row(brick)));
-            // Each holder makes one new tile.
-            assert_eq!(tiles, changed.len() as u64 + 2 * tiles_of(&output, folded));
+            // Each voter makes one new tile.
+            let changed = output.layout.bricks(&output.schema.region.with(0, day..day + 1));
+            assert_eq!(tiles, 3 * changed.count() as u64);
         }
         let (last, _) =
             committed(client, client.derive(&source, &cumsum(), "c").await.unwrap()).await;

@@ -55,18 +55,19 @@ impl Packer {
         &self.latest().1[1..]
     }
 
-    /// Changes to a tiling that has more tiles. Those that it had become the last ones.
-    pub(crate) fn prepend(&mut self, tiling: Tiling) {
-        let more = tiling.positions().cells() as usize - self.index.extents.len();
+    /// Changes to a tiling that has other tiles in place of so many first ones, which it has yet to be
+    /// given. The rest become the last ones.
+    pub(crate) fn replace_first(&mut self, first: usize, tiling: Tiling) {
+        let more = tiling.positions().cells() as usize + first - self.index.extents.len();
         let room = more * tile::bound(tiling.largest_tile() as usize);
         // A small brick's buffer has room for just the tiles that it was to have.
         let needed = super::buffer_bytes().min(self.len + room);
         if self.buffer.len() < needed {
             self.buffer.resize(needed);
         }
-        self.index.extents.splice(..0, repeat_n(Extent::default(), more));
-        self.index.contents.tiles.splice(..0, repeat_n(Digest::default(), more));
-        self.stored_hashes.splice(..0, repeat_n(Digest::default(), more));
+        self.index.extents.splice(..first, repeat_n(Extent::default(), more));
+        self.index.contents.tiles.splice(..first, repeat_n(Digest::default(), more));
+        self.stored_hashes.splice(..first, repeat_n(Digest::default(), more));
         self.index.contents.tiling = tiling;
     }
 }

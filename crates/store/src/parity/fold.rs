@@ -3,18 +3,21 @@
 //! The members may go at any pace and in any order. A sum is written, and its memory is free, as soon
 //! as the last member has added to it.
 
+mod revise;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use halocline_core::{BrickId, DType, Digest, Region, Result, Tiling, ensure};
 use halocline_kernels::tile;
 use serde::{Deserialize, Serialize};
 
+pub use self::revise::Revision;
 use super::{
-    Member, RowIndex, StoredForm,
+    Imprint, Member, RowIndex, StoredForm,
     code::{Parity, add},
-    signature::Signature,
+    signature::{Signature, Signatures},
 };
-use crate::{Contents, Key, Packer, record::v1::row};
+use crate::{Contents, Entry, Key, Packer, record::v1::row};
 
 /// The sums that make a turn on a core worth its cost.
 const SUMS_A_TURN: usize = 8;
@@ -35,6 +38,12 @@ impl Attestation {
     /// The one that a row records.
     pub fn from_hashes(hashes: &[Digest]) -> Option<Self> {
         hashes.first().map(|hash| Self(u128::from_le_bytes(hash.0)))
+    }
+
+    /// That of a row with this encoded index.
+    fn of(index: &[u8], signatures: &Signatures) -> Self {
+        let [p, q] = Parity::BOTH.map(|parity| signatures.of(parity).hash());
+        Self(Digest::of_parts(&[index, &p.0, &q.0]).number())
     }
 
     /// Takes in more rows.
@@ -62,6 +71,12 @@ pub struct Folder {
     ready: VecDeque<(usize, Vec<u8>)>,
     /// Of the sums, as they were handed to the disk.
     written: Signature,
+    /// Those of the row that it revises, if any, and in the end its own.
+    signatures: Signatures,
+    /// The slots that come before the sums until the index is known, and the sums that it shares.
+    /// Both are zero unless it revises a row.
+    first: usize,
+    shared: usize,
     /// None until all sums have been written and checked.
     attestation: Option<Attestation>,
 }
@@ -69,6 +84,8 @@ pub struct Folder {
 struct Folding {
     key: Option<Key>,
     forms: Vec<StoredForm>,
+    /// The hashes of the cells of the tiles that it keeps from the revised row, by number.
+    kept: BTreeMap<usize, Digest>,
     signature: Signature,
     contents: Option<Contents>,
 }
@@ -80,6 +97,7 @@ impl Folder {
         let begin = |tiling: &Tiling| Folding {
             key: None,
             forms: vec![StoredForm::default(); tiling.positions().cells() as usize],
+            kept: BTreeMap::new(),
             signature: Signature::default(),
             contents: None,
         };
@@ -90,6 +108,9 @@ impl Folder {
             open: BTreeMap::new(),
             ready: VecDeque::new(),
             written: Signature::default(),
+            signatures: Signatures::default(),
+            first: 0,
+            shared: 0,
             attestation: None,
         }
     }
@@ -106,12 +127,12 @@ impl Folder {
 
     /// The type and the tiling with which to start the row's draft.
     pub fn form(&self) -> (DType, Tiling) {
-        (DType::UInt8, self.tiling(self.sums()))
+        (DType::UInt8, self.tiling(self.first + self.sums()))
     }
 
     /// The memory that it takes if one member ends before another begins, and nothing compresses.
     pub fn memory_bytes(&self) -> u64 {
-        (self.sums() * self.width) as u64
+        ((self.sums() - self.shared) * self.width) as u64
     }
 
     fn member(&mut self, place: usize) -> &mut Folding {
@@ -130,28 +151,33 @@ impl Folder {
         Some(self.parity.key(row, &keys.collect::<Option<Vec<_>>>()?))
     }
 
-    /// Adds a member's stored tile, and gives its form.
-    pub fn fold(&mut self, place: usize, number: usize, encoded: &[u8]) -> StoredForm {
+    /// Adds a member's stored tile.
+    pub fn fold(&mut self, place: usize, number: usize, encoded: &[u8]) {
         let (form, member) = (StoredForm::of(encoded), self.member(place));
         assert!(form.len > 0 && member.forms[number].len == 0, "tile {number} was folded twice");
         member.forms[number] = form;
         member.signature.add(number, encoded);
         let mut sum = self.open.remove(&number).unwrap_or_default();
         add(&mut sum, self.parity.weight(place), encoded);
-        let mut forms = self.members.iter().flatten().filter_map(|it| it.forms.get(number));
-        if forms.all(|form| form.len > 0) {
+        let lengths =
+            self.members.iter().flatten().filter_map(|it| Some(it.forms.get(number)?.len));
+        if lengths.clone().all(|len| len > 0) {
+            // A longer tile may have been taken out.
+            sum.truncate(lengths.max().unwrap_or(0));
             self.ready.push_back((number, sum));
         } else {
             self.open.insert(number, sum);
         }
-        form
     }
 
-    /// Notes that a member has folded all its tiles.
-    pub fn end(&mut self, place: usize, contents: Contents) {
+    /// Notes that a member has folded all the tiles that it does not keep, and gives its entry and imprint.
+    pub fn end(&mut self, place: usize, mut contents: Contents) -> (Entry, Imprint) {
         let member = self.member(place);
         assert!(member.forms.iter().all(|form| form.len > 0), "a member has left out a tile");
-        member.contents = Some(contents);
+        member.kept.iter().for_each(|(&number, &hash)| contents.tiles[number] = hash);
+        let key = member.key.expect("a member begins before it ends");
+        let hash = member.contents.insert(contents).hash();
+        (Entry { key, hash }, Imprint::of_tiles(key, &member.forms))
     }
 
     /// Whether [`advance`](Self::advance) has enough to do.
@@ -174,19 +200,17 @@ impl Folder {
             return Ok(!self.ready.is_empty());
         }
         computed(&mut slot);
-        self.written.add(number, packer.add_trimmed(number, &slot));
+        self.written.add(number, packer.add_trimmed(self.first + number, &slot));
         Ok(true)
     }
 
     /// Checks the sums, and makes room for the index in front of them.
     fn close(&mut self, packer: &mut Packer) -> Result<()> {
-        let signatures = || {
-            let members = self.members.iter().enumerate();
-            members.filter_map(|(place, it)| Some((place, &it.as_ref()?.signature)))
-        };
-        let expected = Parity::BOTH.map(|parity| Signature::expected(parity, signatures()).hash());
+        for (place, member) in self.members.iter().enumerate() {
+            member.iter().for_each(|it| self.signatures.add(place, &it.signature));
+        }
         ensure!(
-            self.written.hash() == expected[self.parity as usize],
+            self.written.hash() == self.signatures.of(self.parity).hash(),
             Unavailable,
             "a node has miscalculated a parity"
         );
@@ -199,14 +223,18 @@ impl Folder {
         let index = RowIndex { members: members.collect() };
         let bytes = row::encode(&index);
         self.ready.extend(bytes.chunks(self.width).map(Vec::from).enumerate());
-        packer.prepend(self.tiling(self.ready.len() + index.sums()));
-        let hash = Digest::of_parts(&[&bytes, &expected[0].0, &expected[1].0]);
-        self.attestation = Some(Attestation(hash.number()));
+        packer.replace_first(self.first, self.tiling(self.ready.len() + index.sums()));
+        self.attestation = Some(Attestation::of(&bytes, &self.signatures));
         Ok(())
     }
 
     /// None until every sum has been written and checked.
     pub fn attestation(&self) -> Option<Attestation> {
         self.attestation
+    }
+
+    /// What a later [`Revision`] of the row needs. It is complete once the row has its attestation.
+    pub fn signatures(&self) -> &Signatures {
+        &self.signatures
     }
 }

@@ -36,6 +36,12 @@ impl Imprint {
         Self(Digest::of_value(&(key.brick, number, form.hash)).number())
     }
 
+    /// That of all its tiles, which have these forms.
+    pub fn of_tiles(key: Key, forms: &[StoredForm]) -> Self {
+        let tiles = (0..).zip(forms).map(|(number, &form)| Self::of_tile(key, number, form));
+        Self(tiles.fold(0, |sum, tile| sum.wrapping_add(tile.0)))
+    }
+
     /// Takes in more tiles.
     pub fn add(&mut self, other: Self) {
         self.0 = self.0.wrapping_add(other.0);
@@ -61,9 +67,7 @@ impl Member {
 
     /// That of all its tiles.
     pub fn imprint(&self) -> Imprint {
-        let tiles =
-            (0..).zip(&self.forms).map(|(number, &it)| Imprint::of_tile(self.key, number, it));
-        Imprint(tiles.fold(0, |sum, tile| sum.wrapping_add(tile.0)))
+        Imprint::of_tiles(self.key, &self.forms)
     }
 }
 

@@ -47,6 +47,8 @@
 //!
 //! Where a scan's brick has the hashes of its totals, a row has its keeper's [`Attestation`]. So two
 //! keepers that reuse their rows can still be compared.
+//!
+//! A [`Revision`] makes the same row from an earlier one, whose other sums it shares as layers.
 
 mod code;
 mod fold;
@@ -57,6 +59,7 @@ mod tests;
 
 pub use self::{
     code::Parity,
-    fold::{Attestation, Folder},
+    fold::{Attestation, Folder, Revision},
     index::{Imprint, Member, RowIndex, StoredForm},
+    signature::Signatures,
 };

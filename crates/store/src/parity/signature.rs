@@ -3,8 +3,9 @@
 //! It is linear over GF(256), so the signature of a weighted sum is the weighted sum of the
 //! signatures. Each tile is cut into blocks, which are added up with pseudo-random weights. Any one
 //! wrong byte changes it. Several escape only if they cancel in every lane that they touch, with a
-//! chance of 1 in 255 for each. It is never stored.
+//! chance of 1 in 255 for each. A row stores only a hash of its two, in its attestation.
 
+use bytes::Bytes;
 use halocline_core::Digest;
 use halocline_kernels::tile;
 
@@ -34,14 +35,36 @@ impl Signature {
         }
     }
 
-    /// What a parity's must be, given the members' by place.
-    pub fn expected<'a>(parity: Parity, members: impl Iterator<Item = (usize, &'a Self)>) -> Self {
-        let mut sum = Self::default();
-        members.for_each(|(place, member)| add(&mut sum.0, parity.weight(place), &member.0));
-        sum
-    }
-
     pub fn hash(&self) -> Digest {
         tile::hash(&self.0[..LANES])
+    }
+}
+
+/// What the signatures of a row's two parities must be.
+#[derive(Clone, Default)]
+pub struct Signatures([Signature; 2]);
+
+impl Signatures {
+    pub(super) fn of(&self, parity: Parity) -> &Signature {
+        &self.0[parity as usize]
+    }
+
+    /// Takes in that of some tiles at a data place. Doing so twice takes them out again.
+    pub(super) fn add(&mut self, place: usize, tiles: &Signature) {
+        for (Signature(sum), parity) in self.0.iter_mut().zip(Parity::BOTH) {
+            add(sum, parity.weight(place), &tiles.0);
+        }
+    }
+
+    /// The bytes of each.
+    pub fn to_bytes(&self) -> Vec<Bytes> {
+        self.0.iter().map(|it| it.0.clone().into()).collect()
+    }
+
+    /// The reverse. None if they cannot be signatures.
+    pub fn from_bytes(both: &[Bytes]) -> Option<Self> {
+        let read = |it: &Bytes| (it.len() == PADDED_LANES).then(|| Signature(it.to_vec()));
+        let [p, q] = both else { return None };
+        Some(Self([read(p)?, read(q)?]))
     }
 }

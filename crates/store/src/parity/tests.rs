@@ -1,13 +1,15 @@
 //! Rows are made, stored and read back, and every pair of places is lost.
 
-use halocline_core::{BrickId, DType, Digest, JobId, Region, Result, StageId, Tiling};
+use std::collections::BTreeSet;
+
+use halocline_core::{BrickId, DType, Digest, JobId, Region, Result, ShardId, StageId, Tiling};
 use halocline_platform::{
     Account, Share,
     sim::{Machine, Net},
 };
 
-use super::{Attestation, Folder, Parity, RowIndex, signature::Signature};
-use crate::{Buffer, Contents, Draft, Entry, Key, Packer, Store};
+use super::{Attestation, Folder, Parity, RowIndex, Signatures, signature::Signature};
+use crate::{Buffer, Contents, Draft, Entry, Inheritance, Key, Packer, Size, Store};
 
 /// A member's brick, and its stored tiles by number.
 struct Given {
@@ -18,10 +20,16 @@ struct Given {
 
 /// Tiles are 16 by 24, less at the edges, and their stored forms have any length.
 fn brick(number: u64, shape: [u64; 2]) -> Given {
+    brick_of(number, shape, |tile, _| tile)
+}
+
+/// Each tile's bytes follow from the `seed` of its number and its cells.
+fn brick_of(number: u64, shape: [u64; 2], seed: fn(usize, u64) -> usize) -> Given {
     let tiling = Tiling::from_grid(Region::of_shape(&shape), vec![(0, 16), (0, 24)]).unwrap();
     let mut packer = Packer::detached(DType::UInt8, tiling.clone(), true);
     let encode = |(tile, position): (usize, Vec<u64>)| {
-        let draw = |at: u64| Digest::of_value(&(number, tile, at)).number() as u64;
+        let seed = seed(tile, tiling.tile(&position).cells());
+        let draw = |at: u64| Digest::of_value(&(number, seed, at)).number() as u64;
         let len = draw(0) % (1 + tiling.tile(&position).cells());
         packer.add_trimmed(tile, &Vec::from_iter((0..len).map(|at| draw(at) as u8)));
         packer.take_latest().unwrap().1.to_vec()
@@ -39,36 +47,156 @@ fn bricks() -> Vec<Option<Given>> {
 struct Row {
     entry: Entry,
     attestation: Attestation,
+    signatures: Signatures,
     slots: Vec<Vec<u8>>,
+    size: Size,
 }
 
-/// Folds the tiles in an order that the `seed` picks, and reads the row back from the disk.
-async fn make(parity: Parity, seed: u64, computed: fn(&mut [u8])) -> Result<Row> {
-    let bricks = bricks();
+impl Row {
+    fn index_slots(&self) -> usize {
+        self.slots.len() - RowIndex::read(&self.slots.concat()).unwrap().unwrap().sums()
+    }
+}
+
+fn new_store() -> Store {
+    Store::open(Machine::new(&Net::new(1), "a:1").boot(), true, |_| {}).unwrap()
+}
+
+fn shard() -> ShardId {
+    StageId { job: JobId(1), index: 0 }.shard(0)
+}
+
+fn folder(parity: Parity, bricks: &[Option<Given>]) -> Folder {
     let tilings = bricks.iter().map(|it| Some(it.as_ref()?.contents.tiling.clone()));
-    let mut folder = Folder::new(parity, DType::UInt8, &Vec::from_iter(tilings));
+    Folder::new(parity, DType::UInt8, &Vec::from_iter(tilings))
+}
+
+/// Folds the tiles that are wanted, by place and number, in an order that the `seed` picks.
+fn fold(
+    folder: &mut Folder,
+    bricks: &[Option<Given>],
+    seed: u64,
+    is_wanted: impl Fn(usize, usize) -> bool,
+) {
     let given = || bricks.iter().enumerate().filter_map(|(place, it)| Some((place, it.as_ref()?)));
     let tiles = given().flat_map(|(at, it)| it.tiles.iter().enumerate().map(move |it| (at, it)));
-    let mut tiles = Vec::from_iter(tiles);
+    let mut tiles = Vec::from_iter(tiles.filter(|&(place, (number, _))| is_wanted(place, number)));
     tiles.sort_by_key(|(place, (number, _))| Digest::of_value(&(seed, place, number)));
     given().for_each(|(place, it)| folder.begin(place, it.key));
-    tiles.into_iter().for_each(|(place, (number, tile))| _ = folder.fold(place, number, tile));
-    given().for_each(|(place, it)| folder.end(place, it.contents.clone()));
+    tiles.into_iter().for_each(|(place, (number, tile))| folder.fold(place, number, tile));
+    given().for_each(|(place, it)| _ = folder.end(place, it.contents.clone()));
+}
 
-    let store = Store::open(Machine::new(&Net::new(1), "a:1").boot(), true, |_| {})?;
-    let shard = StageId { job: JobId(1), index: 0 }.shard(0);
+/// Writes a folded row, and reads it back from the disk.
+async fn write(
+    store: &Store,
+    mut folder: Folder,
+    shared: Option<Inheritance>,
+    computed: fn(&mut [u8]),
+) -> Result<Row> {
     let (account, (dtype, tiling)) = (Account::new(Share::outside_jobs(0)), folder.form());
-    let mut draft = Draft::new(&store, shard, dtype, tiling, &account).await?;
+    let mut draft = Draft::new(store, shard(), dtype, tiling, &account).await?;
+    if let Some(shared) = shared {
+        draft.inherit(shared).await?;
+    }
     let (key, mut more) = (folder.key(BrickId(2)).unwrap(), true);
     while more {
         (more, folder) = draft.pack(move |it| Ok((folder.advance(it, computed)?, folder))).await?;
     }
-    let (entry, _) = draft.finish(key, Vec::new(), ()).await?;
-    let (mut brick, mut cells) = (store.brick(shard, entry, &account)?, Buffer::default());
+    let (attestation, signatures) = (folder.attestation().unwrap(), folder.signatures().clone());
+    let (entry, size) = draft.finish(key, Vec::new(), ()).await?;
+    let (mut brick, mut cells) = (store.brick(shard(), entry, &account)?, Buffer::default());
     let positions = brick.contents().tiling.positions().points();
     let slots = positions.map(|it| brick.read_tile(&it, &mut cells).map(|_| cells.to_vec()));
-    let slots = slots.collect::<Result<_>>()?;
-    Ok(Row { entry, attestation: folder.attestation().unwrap(), slots })
+    Ok(Row { entry, attestation, signatures, slots: slots.collect::<Result<_>>()?, size })
+}
+
+async fn make(parity: Parity, seed: u64, computed: fn(&mut [u8])) -> Result<Row> {
+    make_in(&new_store(), parity, &bricks(), seed, computed).await
+}
+
+async fn make_in(
+    store: &Store,
+    parity: Parity,
+    bricks: &[Option<Given>],
+    seed: u64,
+    computed: fn(&mut [u8]),
+) -> Result<Row> {
+    let mut folder = folder(parity, bricks);
+    fold(&mut folder, bricks, seed, |_, _| true);
+    write(store, folder, None, computed).await
+}
+
+/// Makes the row of some bricks from that of `before`. None if the signatures are refused.
+async fn revise(
+    (store, parity): (&Store, Parity),
+    (before, earlier): (&[Option<Given>], &Row),
+    bricks: &[Option<Given>],
+    computed: fn(&mut [u8]),
+) -> Option<Result<Row>> {
+    let tiles = |it: &Option<Given>| it.as_ref().map_or(Vec::new(), |it| it.tiles.clone());
+    let same = |(before, now)| {
+        let pairs = tiles(before).into_iter().zip(tiles(now)).enumerate();
+        BTreeSet::from_iter(pairs.filter(|(_, (before, now))| before == now).map(|it| it.0))
+    };
+    let kept = Vec::from_iter(before.iter().zip(bricks).map(same));
+    let account = Account::new(Share::outside_jobs(0));
+    let mut brick = store.brick(shard(), earlier.entry, &account).unwrap();
+    let index = RowIndex::read(&earlier.slots.concat()).unwrap().unwrap();
+    let contents =
+        Contents { total_hashes: earlier.attestation.to_hashes(), ..brick.contents().clone() };
+    let (mut folder, revision) =
+        folder(parity, bricks).revising((&contents, index), earlier.signatures.clone(), &kept)?;
+    for position in revision.changed_slots() {
+        let (_, encoded) = brick.read_tile(&position, &mut Buffer::default()).unwrap();
+        folder.resume(&position, encoded).unwrap();
+    }
+    for (place, tiles) in before.iter().map(tiles).enumerate() {
+        for &number in revision.replaced(place) {
+            assert!(folder.take_out(&revision, (place, number), &[9; 9]).is_err());
+            folder.take_out(&revision, (place, number), &tiles[number]).unwrap();
+        }
+    }
+    fold(&mut folder, bricks, 3, |place, number| !kept[place].contains(&number));
+    Some(
+        write(store, folder, Some(Inheritance { brick, tiles: revision.shared_slots() }), computed)
+            .await,
+    )
+}
+
+/// Bricks that grow by different steps, so that their changed tiles have unlike numbers.
+fn grown(night: u64) -> Vec<Option<Given>> {
+    let shapes = [[400 + 7 * night, 48], [600, 30], [0, 0], [3 + night, 5], [300 + 40 * night, 70]];
+    let brick = |at, shape| brick_of(at, shape, |tile, cells| tile << 16 | cells as usize);
+    (0..).zip(shapes).map(|(at, shape)| (shape[0] > 0).then(|| brick(at, shape))).collect()
+}
+
+#[tokio::test]
+async fn a_revised_row_is_the_one_that_a_whole_fold_makes() {
+    for parity in Parity::BOTH {
+        let store = new_store();
+        let mut row = make_in(&store, parity, &grown(0), 1, |_| {}).await.unwrap();
+        let (first_slots, mut shared) = (row.index_slots(), 0);
+        for night in 1..12 {
+            let (before, now) = (grown(night - 1), grown(night));
+            row = revise((&store, parity), (&before, &row), &now, |_| {}).await.unwrap().unwrap();
+            let whole = make_in(&new_store(), parity, &now, 2, |_| {}).await.unwrap();
+            assert_eq!((row.entry, row.attestation), (whole.entry, whole.attestation));
+            shared += usize::from(row.size.shared > 0);
+        }
+        assert!(shared >= 9, "{shared} of the rows shared any sums");
+        assert!(row.index_slots() > first_slots, "the index has come to need more slots");
+    }
+}
+
+#[tokio::test]
+async fn a_revision_refuses_wrong_signatures_and_wrong_sums() {
+    let (store, before, now) = (new_store(), grown(0), grown(1));
+    let row = make_in(&store, Parity::P, &before, 1, |_| {}).await.unwrap();
+    let spoilt = revise((&store, Parity::P), (&before, &row), &now, |sum| sum[0] ^= 1).await;
+    assert!(spoilt.unwrap().err().unwrap().message.contains("miscalculated"));
+    let row = Row { signatures: Signatures::default(), ..row };
+    assert!(revise((&store, Parity::P), (&before, &row), &now, |_| {}).await.is_none());
 }
 
 #[tokio::test]

@@ -74,10 +74,10 @@ impl BrickPlan {
 }
 
 /// A brick, divided into the cells to compute and the tiles to keep.
-struct Split {
-    stale: Region,
+pub struct Split {
+    pub stale: Region,
     /// Their positions, in the order in which a scan along time reads them.
-    kept_tiles: Vec<Vec<u64>>,
+    pub kept_tiles: Vec<Vec<u64>>,
 }
 
 impl Split {
@@ -86,7 +86,12 @@ impl Split {
     ///
     /// If it lacks none, the last slab still counts as stale. The brick's cache key has changed,
     /// so its totals may have, and it takes a pass to find them.
-    fn of(tiling: &Tiling, time: usize, keys: &[Digest], previous_keys: &[Digest]) -> Option<Self> {
+    pub fn of(
+        tiling: &Tiling,
+        time: usize,
+        keys: &[Digest],
+        previous_keys: &[Digest],
+    ) -> Option<Self> {
         let positions = tiling.positions();
         assert_eq!(keys.len() as u64, positions.len(time), "each slab has a key");
         let known: BTreeSet<_> = previous_keys.iter().collect();

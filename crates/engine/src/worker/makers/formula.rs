@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::{OptionFuture, join};
-use halocline_core::{BrickId, Result, ShardId};
+use halocline_core::{BrickId, Digest, Region, Result, ShardId};
 use halocline_platform::Activity;
 use halocline_store::{Inheritance, Key, Size, parity::Imprint};
 use parking_lot::Mutex;
@@ -25,7 +25,7 @@ use crate::{
         exchange::{ColumnTurn, Exchange, HaloFetch, OwedTotal, PromisedTotal, Purpose, Ticket},
         inputs::{BrickInputs, Opened},
         plan::FormulaPlan,
-        reuse::{Placed, Reuse},
+        reuse::{Placed, Reuse, StoredTotals},
     },
 };
 
@@ -57,6 +57,10 @@ impl FormulaMaker {
 
     pub fn exchange(&self) -> &Arc<Exchange> {
         &self.exchange
+    }
+
+    pub fn totals(&self) -> StoredTotals {
+        StoredTotals::new(self.reuse.clone())
     }
 
     pub async fn make(&self, shard: ShardId, brick: BrickId) -> Result<Made> {
@@ -104,17 +108,12 @@ impl FormulaMaker {
 
     /// Adds a brick to a row of parity at this place. It computes all of it, unless this node has a copy.
     pub async fn fold(&self, brick: BrickId, row: &Row, place: usize) -> Result<Made> {
-        let Context { local, plan, resources, progress, stripes, .. } = &*self.context;
+        let Context { plan, stripes, .. } = &*self.context;
         let preparing = Box::pin(async {
             let column_turn = self.exchange.column_turn(brick).await;
-            let memory = self.reserve_folded_inputs(brick).await;
-            let inputs = self.gather_inputs(brick, HaloFetch::Now).await?;
-            let (key, term) =
-                (plan.brick_key(brick, inputs.output_key()), PendingTerm::of(&inputs));
-            let opened = Opened::new(inputs, &self.context, resources.output_account()).await?;
-            Ok((local.workers().io(|| Work::of(opened)).await, key, term, column_turn, memory))
+            Ok((self.prepare_to_fold(brick, HaloFetch::Now).await?, column_turn))
         });
-        let (_lane, (work, key, term, column_turn, _memory)) =
+        let (_lane, ((work, key, term, _memory), column_turn)) =
             stripes.enter(plan.layout().shard_of(brick), preparing).await?;
         let (tiles, origin): (Box<dyn Producer>, _) = match self.reuse.open(key).await {
             Some(copy) => (Box::new(Copy::new(copy, None)), Origin::Linked),
@@ -128,8 +127,48 @@ impl FormulaMaker {
                 (Box::new(output), Origin::New)
             }
         };
-        let (_phase, form) =
-            (progress.enter(brick, Phase::Computing), form_of(&self.context, brick));
+        self.fold_tiles(tiles, (key, term, origin), (row, place)).await
+    }
+
+    /// The same for only the `stale` slabs, in a row that has the others.
+    pub async fn refold(
+        &self,
+        brick: BrickId,
+        stale: Region,
+        row: &Row,
+        place: usize,
+    ) -> Result<Made> {
+        let (work, key, term, _memory) = self.prepare_to_fold(brick, HaloFetch::Later).await?;
+        let (output, _) = self.launch(work, Purpose::Redo(stale.clone()), None, &[]).await?;
+        self.fold_tiles(Box::new(output), (key, term, Origin::Redone(stale)), (row, place)).await
+    }
+
+    /// Finds the keys of a brick's slabs, without reading its cells.
+    pub async fn slab_keys(&self, brick: BrickId) -> Result<Vec<Digest>> {
+        Ok(self.prepare_to_fold(brick, HaloFetch::Later).await?.0.slab_keys)
+    }
+
+    async fn prepare_to_fold(
+        &self,
+        brick: BrickId,
+        halos: HaloFetch,
+    ) -> Result<(Work, Key, PendingTerm, Reservation)> {
+        let Context { local, plan, resources, .. } = &*self.context;
+        let memory = self.reserve_folded_inputs(brick).await;
+        let inputs = self.gather_inputs(brick, halos).await?;
+        let (key, term) = (plan.brick_key(brick, inputs.output_key()), PendingTerm::of(&inputs));
+        let opened = Opened::new(inputs, &self.context, resources.output_account()).await?;
+        Ok((local.workers().io(|| Work::of(opened)).await, key, term, memory))
+    }
+
+    async fn fold_tiles(
+        &self,
+        tiles: Box<dyn Producer>,
+        (key, term, origin): (Key, PendingTerm, Origin),
+        (row, place): (&Row, usize),
+    ) -> Result<Made> {
+        let _phase = self.context.progress.enter(key.brick, Phase::Computing);
+        let form = form_of(&self.context, key.brick);
         let folded = row.fold((place, key), (form.dtype, form.tiling), tiles).await?;
         let (balance, imprint) = (term.complete(&folded.total_hashes), folded.imprint);
         Ok(Made { balance, imprint, ..Made::new(folded.entry, Size::linked(0), origin) })

@@ -17,6 +17,7 @@ use halocline_catalog::charge_for;
 use halocline_core::{BrickId, Digest, Op, Result, ShardId, Stripe, error};
 
 pub use self::{
+    brick_plan::Split,
     copy::{collect_upload, copy_shard},
     formula::FormulaMaker,
 };

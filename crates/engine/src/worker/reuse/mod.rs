@@ -91,13 +91,19 @@ impl Reuse {
         self.link_from(StoredBrick { shard: from, entry }, shard, key).await
     }
 
-    /// As [`Self::link`], for a row of parity. Its index names each member by its whole key, so
-    /// the lineage must be the same too.
-    pub async fn link_row(&self, shard: ShardId, key: Key) -> Option<WrittenRow> {
-        let local = &self.context.local;
-        let found = [local.store.latest_in(key.lineage_key), local.store.find(key.cache_key)];
-        let (entry, from) = found.into_iter().flatten().find(|(entry, _)| entry.key == key)?;
-        let placed = self.link_from(StoredBrick { shard: from, entry }, shard, key).await?;
+    /// An earlier row of parity. Its index names each member by its whole key, so the lineage must
+    /// be the same too.
+    pub fn find_row(&self, key: Key) -> Option<StoredBrick> {
+        let store = &self.context.local.store;
+        let found = [store.latest_in(key.lineage_key), store.find(key.cache_key)];
+        let (entry, shard) = found.into_iter().flatten().find(|(entry, _)| entry.key == key)?;
+        Some(StoredBrick { shard, entry })
+    }
+
+    /// Links that row into a shard. None if it is not sound.
+    pub async fn link_row(&self, earlier: StoredBrick, shard: ShardId) -> Option<WrittenRow> {
+        let entry = earlier.entry;
+        let placed = self.link_from(earlier, shard, entry.key).await?;
         let attestation = Attestation::from_hashes(&placed.total_hashes)?;
         Some(WrittenRow { entry, size: placed.size, attestation })
     }
