@@ -1,8 +1,8 @@
 //! Holding the work that ended jobs keep for reuse within their users' quotas.
 //!
 //! Such work can be made again, so it is not charged. It gives way instead, the oldest first.
-//! The exception is a job that has just failed for lack of room. Its work never fits, and its user
-//! needs time to make room for it.
+//! The exception is each user's latest job that has failed for lack of room. Its work never fits, and
+//! its user needs time to make room for it.
 
 use halocline_core::{Counter, ErrorKind, JobId, Op, Protect};
 
@@ -11,6 +11,8 @@ use crate::{Job, JobState, Submission};
 
 /// The first [rules](super::RULES) under which a job that lacked room keeps its work.
 const SPARED_SINCE_RULES: u32 = 4;
+/// The first under which it does so after other jobs have ended.
+const STAYS_SPARED_SINCE_RULES: u32 = 5;
 
 impl State {
     /// Drops a user's oldest kept work until the rest fits in their quota beside their versions.
@@ -23,9 +25,15 @@ impl State {
         let mut held = self.account(user).bytes;
         let theirs = self.reusable.iter().filter(|(id, _)| self.jobs[id].submission.user == *user);
         let mut oldest_first = Vec::from_iter(theirs.map(|(&id, work)| (work.since_ms, id)));
-        oldest_first
-            .retain(|&(_, it)| !(it == id && lacked_room && self.linked_apart(id) <= quota));
         oldest_first.sort_unstable();
+        let earlier = || {
+            let mut jobs = oldest_first.iter().rev().map(|&(_, id)| id);
+            jobs.find(|id| {
+                self.rules >= STAYS_SPARED_SINCE_RULES && self.lacked_room(&self.jobs[id])
+            })
+        };
+        let spared = lacked_room.then_some(id).or_else(earlier);
+        oldest_first.retain(|&(_, it)| !(Some(it) == spared && self.linked_apart(it) <= quota));
         for (_, id) in oldest_first.into_iter().rev() {
             let bytes = self.kept_bytes(id);
             if bytes > 0 && held.saturating_add(bytes) > quota {

@@ -147,7 +147,12 @@ fn a_job_that_lacked_room_keeps_its_work_and_is_not_tried_again_without_room() {
 
     let other = state.start(with_steps("mean", derivation("other", &source, "c"))).unwrap();
     state.run(change::Cancel { job: other.id, user: user("ann") }).unwrap();
-    assert!(!state.reusable.contains_key(&job));
+    assert!(state.reusable.contains_key(&job));
+
+    // Only one job of each user is spared, so that such work cannot pile up.
+    let later =
+        run_out_of_room(&mut state, with_steps("max", derivation("later", &source, "d")), 3000);
+    assert!(state.reusable.contains_key(&later) && !state.reusable.contains_key(&job));
 }
 
 #[test]
