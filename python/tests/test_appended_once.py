@@ -76,6 +76,27 @@ def test_files_are_still_known_after_a_renaming_or_a_transposition(site: Importe
         assert REPEAT in site.refusal(path.as_uri(), "--append-dim=obs", name=array.name)
 
 
+SHIFTS: dict[str, tuple[Step, bool]] = {
+    "later": (lambda x: x.shift(obs=1), True),
+    "reversed": (lambda x: x[::-1].shift(obs=-1)[::-1], True),
+    "earlier": (lambda x: x.shift(obs=-1), False),
+    "difference": (lambda x: x.shift(obs=1) - x, False),
+    "roll": (lambda x: x.roll(obs=1), False),
+}
+
+
+@pytest.mark.parametrize("case", SHIFTS)
+def test_a_file_is_new_again_once_a_shift_has_dropped_it(site: Importer, case: str) -> None:
+    (step, is_dropped), name = SHIFTS[case], site.load(reading(site, 1)).name
+    site.cluster.run("import", last := reading(site, 2), name, "--append-dim=obs")
+    step(site.client[name]).submit(name, overwrite=True).result()
+    if is_dropped:
+        site.cluster.run("import", last.as_uri(), name, "--append-dim=obs")
+        assert site.client[name].read()[1:, 0].tolist() == [1, 2]
+    else:
+        assert REPEAT in site.refusal(last.as_uri(), "--append-dim=obs", name=name)
+
+
 def test_a_key_follows_its_own_coordinate(site: Importer) -> None:
     def casts(numbers: list[int], batches: list[int]) -> xr.DataArray:
         labels = {"cast": ("obs", numbers), "batch": ("obs", batches)}

@@ -50,6 +50,9 @@ impl Trail {
 
     /// Takes from a later operand the dimensions that it lacks.
     fn or(mut self, mut later: Self) -> Self {
+        for (dim, fate) in &mut self.fates {
+            fate.has_lost_end &= later.fates.get(dim).is_none_or(|it| it.has_lost_end);
+        }
         later.fates.append(&mut self.fates);
         Self { fates: later.fates, ..self }
     }
@@ -63,6 +66,7 @@ impl Trail {
         }
         self.fates.retain(|_, fate| {
             let Some(&len) = sizes.get(&fate.dim) else { return false };
+            fate.has_lost_end |= drops_end(step, fate);
             fate.order = match (fate.order, order_after(step, &fate.dim)) {
                 _ if len != fate.len => Order::Other,
                 (Order::Same, order) | (order, Order::Same) => order,
@@ -81,6 +85,12 @@ impl Trail {
         let dim = self.fates.get(dim).map_or(dim, |fate| &fate.dim);
         (dim.clone(), Key { labels: key.labels.iter().map(renamed).collect(), ..*key })
     }
+}
+
+/// Whether a step pushes off a dimension what may be the source's latest steps.
+fn drops_end(step: &Step, fate: &Fate) -> bool {
+    let Step::Shift { dim, by, seams: None, .. } = step else { return false };
+    *dim == fate.dim && if fate.order == Order::Reversed { *by < 0 } else { *by > 0 }
 }
 
 /// How a step that keeps the length of a dimension orders it.

@@ -18,6 +18,8 @@ pub struct Fate {
     pub len: u64,
     /// Where its steps now stand.
     pub order: Order,
+    /// Whether a shift may have pushed the source's latest steps off it.
+    pub has_lost_end: bool,
 }
 
 /// Where the steps of a dimension stand, beside those of the source.
@@ -38,13 +40,14 @@ impl Fate {
             let axis = part.axis(dim).ok()?;
             let (old_len, len) = (whole.len(axis), part.region.len(axis));
             let order = if len == old_len { Order::Same } else { Order::Other };
-            Some((dim.clone(), Self { dim: dim.clone(), old_len, len, order }))
+            Some((dim.clone(), Self { dim: dim.clone(), old_len, len, order, has_lost_end: false }))
         };
         part.dims.iter().filter_map(fate).collect()
     }
 
-    /// Whether it has as many steps as before. Otherwise some may have been cut, to be appended again.
-    pub fn keeps_length(&self) -> bool {
-        self.len == self.old_len
+    /// Whether it has as many steps as before, and the latest among them. Otherwise some may have been
+    /// cut, to be appended again.
+    pub fn is_uncut(&self) -> bool {
+        self.len == self.old_len && !self.has_lost_end
     }
 }

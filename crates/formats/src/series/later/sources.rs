@@ -44,8 +44,8 @@ impl Sources {
     pub fn after_job(&self, fates: &Fates) -> Self {
         let follow = |(dim, marks): (&String, &String)| {
             let dim = match dim.as_str() {
-                IMPORT => fates.values().all(|it| it.keeps_length()).then_some(dim)?,
-                _ => &fates.get(dim).filter(|it| it.keeps_length())?.dim,
+                IMPORT => fates.values().all(|it| it.is_uncut()).then_some(dim)?,
+                _ => &fates.get(dim).filter(|it| it.is_uncut())?.dim,
             };
             Some((dim.clone(), marks.clone()))
         };

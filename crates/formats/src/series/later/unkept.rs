@@ -178,7 +178,7 @@ impl Unkept {
             let fate = fates.get(dim_of(name))?;
             Some((format!("{}{}", fate.dim, &name[dim_of(name).len()..]), fate))
         };
-        let whole = |name| follow(name).filter(|it| it.1.keeps_length()).map(|it| it.0);
+        let whole = |name| follow(name).filter(|it| it.1.is_uncut()).map(|it| it.0);
         let place = |(name, hash): (&String, &String)| match fates.get(name) {
             Some(fate) if fate.order == Order::Same => (fate.dim.clone(), hash.clone()),
             Some(fate) => (fate.dim.clone(), UNKNOWN.into()),
