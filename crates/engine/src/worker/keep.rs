@@ -184,12 +184,7 @@ impl Keeper<'_> {
     /// Links or revises an earlier row of the same lineage.
     async fn reuse_earlier(&self, row @ (number, bricks): &RowPlan) -> Result<Option<MadeRow>> {
         let turn = self.identifying.acquire().await;
-        let in_lineage = |brick| self.context.plan.brick_key(brick, Digest::default());
-        let keys = Vec::from_iter(bricks.iter().map(|it| it.map_or(Key::default(), in_lineage)));
-        let Some(earlier) = self.reuse.latest_in(self.parity.key(*number, &keys).lineage_key)
-        else {
-            return Ok(None);
-        };
+        let Some(earlier) = self.latest_like(row) else { return Ok(None) };
         let identify = |brick: &Option<BrickId>| {
             OptionFuture::from(brick.map(|it| self.maker.identify(it))).map(Option::transpose)
         };
@@ -201,6 +196,25 @@ impl Keeper<'_> {
         };
         drop(turn);
         self.link(same, members).await
+    }
+
+    /// The latest row with the same bricks, or else with all but those that an append may have begun.
+    fn latest_like(&self, (number, bricks): &RowPlan) -> Option<StoredBrick> {
+        let plan = &self.context.plan;
+        [true, false].into_iter().find_map(|has_last| {
+            let key = |brick: &Option<BrickId>| {
+                let brick = brick.filter(|&it| has_last || !self.is_last(it));
+                brick.map_or(Key::default(), |it| plan.brick_key(it, Digest::default()))
+            };
+            let keys = Vec::from_iter(bricks.iter().map(key));
+            self.reuse.latest_in(self.parity.key(*number, &keys).lineage_key)
+        })
+    }
+
+    /// Whether the output ends in a brick, along time.
+    fn is_last(&self, brick: BrickId) -> bool {
+        let (plan, time) = (&self.context.plan, self.context.plan.layout().time_axis);
+        plan.cells_of(brick).0[time].end == plan.stage().output.0[time].end
     }
 
     /// Links an earlier row whose members all have the keys that they would get now.

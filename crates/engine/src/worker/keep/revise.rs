@@ -56,9 +56,7 @@ impl Keeper<'_> {
 
     /// Lets a linked row's signatures outlive the job that made it, if an append would change it.
     pub(super) async fn renew_signatures(&self, row: Entry, index: &RowIndex) {
-        let (plan, time) = (&self.context.plan, self.context.plan.layout().time_axis);
-        let end = plan.stage().output.0[time].end;
-        if index.members.iter().flatten().any(|it| it.contents.tiling.region.0[time].end == end)
+        if index.members.iter().flatten().any(|it| self.is_last(it.key.brick))
             && let Some(signatures) = self.read_signatures(row).await
         {
             self.store_signatures(row, &signatures);

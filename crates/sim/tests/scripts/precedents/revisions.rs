@@ -54,12 +54,12 @@ async fn assert_whole(client: &Client<'_>, output: &Version) {
 }
 
 fn across() -> Value {
-    json!([{"op": "smooth", "dims": ["y"]}])
+    json!([{"op": "cumsum", "dim": "y"}])
 }
 
 #[test]
 fn keepers_compute_only_the_slabs_that_an_append_changes() {
-    for (steps, reach) in [(cumsum(), 0), (across(), 0), (chain(), 1)] {
+    for (steps, slabs_before) in [(cumsum(), 0), (across(), 0), (chain(), 1)] {
         play(&cluster(), async |client, _| {
             let mut source = archive(client).await;
             let (mut output, _) = derive(client, &source, &steps).await;
@@ -67,7 +67,8 @@ fn keepers_compute_only_the_slabs_that_an_append_changes() {
                 source = write(client, &source, days.clone()).await;
                 let tiles;
                 (output, _, tiles) = counted(client, &source, &steps).await;
-                let [slabs, bricks] = tiles_at(&output, days.start - 1 - reach..days.end);
+                let first = days.start - 1 - slabs_before * output.layout.cuts[0].tile;
+                let [slabs, bricks] = tiles_at(&output, first..days.end);
                 assert!(2 * slabs <= bricks && tiles <= 3 * slabs, "{tiles}, {slabs}, {bricks}");
             }
             assert_whole(client, &output).await;
