@@ -1,10 +1,16 @@
 //! Where a job's arrays are, and so which nodes work on each stage, and with what.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use futures::future::try_join_all;
 use halocline_catalog::{Catalog, Input, Job, Located, Member, Racks, Source, Submission};
-use halocline_core::{NodeId, Op, Peer, Placement, Program, Result, StageId, Stored, Stripe};
+use halocline_core::{
+    Action, Cut, Layout, NodeId, Op, Operator, Peer, Placement, Program, Region, Result, Stage,
+    StageId, Stored, Stripe,
+};
 
 use super::tally::Finished;
 use crate::{
@@ -26,6 +32,15 @@ pub struct StageSetup {
     pub manifests: BTreeMap<NodeId, Manifests>,
     /// The [`Located::heirs`] of the version that the job's output is stored with, in its last stage.
     pub heirs: Placement,
+}
+
+/// The cells of the tiles that a region touches, before they are clipped to the array.
+fn whole_tiles(layout: &Layout, region: &Region) -> Region {
+    let widen = |(cut, cells): (&Cut, &Range<u64>)| {
+        let brick_end = cut.cells(cut.bricks(cells).end - 1).end;
+        cut.tile_start(cells.start)..(cut.tile_start(cells.end - 1) + cut.tile).min(brick_end)
+    };
+    layout.cuts.iter().zip(&region.0).map(widen).collect()
 }
 
 /// A job's sources, and the stages that it has finished.
@@ -162,6 +177,7 @@ impl Arrays {
             policy: Policy::new(&job.scrutiny),
             lineage: submission.lineage(stage_index),
             reads: reads.iter().map(|array| (*array, self.0[array].cells)).collect(),
+            decoded_bytes: self.decoded_bytes(&stage),
             stage,
             layout,
             tables,
@@ -173,6 +189,17 @@ impl Arrays {
         };
         let heirs = heirs.filter(|_| index + 1 == submission.program.stages.len());
         Ok(StageSetup { spec, manifests, heirs: heirs.cloned().unwrap_or_default() })
+    }
+
+    /// See [`Spec::decoded_bytes`].
+    fn decoded_bytes(&self, stage: &Stage) -> u64 {
+        let operators = stage.formula().into_iter().flat_map(|formula| &formula.operators);
+        let sizes = operators.filter_map(|Operator { action, dtype, wanted, .. }| {
+            let Action::Read(array) = action else { return None };
+            let Kept { layout, region, .. } = &self.0[array];
+            Some(whole_tiles(layout, wanted).intersect(region)?.cells() * dtype.size() as u64)
+        });
+        sizes.max().unwrap_or(0)
     }
 
     /// The size of all that one shard of a stage reads on its own grid.

@@ -46,6 +46,8 @@ pub struct Spec {
     pub reads: BTreeMap<Stored, StageId>,
     pub tables: BTreeMap<Stored, Kept>,
     pub base: Option<Base>,
+    /// The most that it decodes of any of its `reads`. Tiles may reach far past a thin selection.
+    pub decoded_bytes: u64,
     /// The replicas of every shard that it reads or makes.
     pub placement: Placement,
     /// The stripes that its shards are to form, in place of having copies.
@@ -69,6 +71,11 @@ impl Spec {
     pub fn decode(sent: &[u8]) -> Result<Self> {
         let (mut spec, lists): (Self, _) = postcard::take_from_bytes(sent)?;
         Lists::restore(std::slice::from_mut(&mut spec.stage), lists).map(|()| spec)
+    }
+
+    /// About how many bytes it goes through. Cells that are only decoded count for a quarter.
+    pub fn bytes(&self) -> u64 {
+        stage_bytes(&self.stage).max(self.decoded_bytes / 4)
     }
 
     /// Whether the stage reads nothing that is stored with its shards, so that any node could make them.

@@ -35,7 +35,7 @@ use crate::{
     local::LocalNode,
     replicator::Restorer,
     source::{Supply, Voters},
-    wire::{RunId, Setup, Spec, Subject, stage_bytes},
+    wire::{RunId, Setup, Spec, Subject},
 };
 
 pub struct Context {
@@ -76,7 +76,7 @@ impl Context {
         let plan = Arc::new(plan);
         let (nodes, stopwatch) = (placement.nodes().len(), Stopwatch::new(local.workers().cores()));
         let part = f64::from(local.catalog.copies()) / nodes.max(1) as f64;
-        let bytes = (stage_bytes(&spec.stage) as f64 * part) as u64;
+        let bytes = (spec.bytes() as f64 * part) as u64;
         let bricks =
             (spec.layout.positions(&spec.stage.output).cells() as f64 * part).ceil() as u64;
         let priority = Priority::of_job(bytes, most_left);
