@@ -12,7 +12,6 @@ from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
-
 from crowd.lab import until
 
 from . import usage
@@ -155,7 +154,7 @@ NIGHTLY: dict[str, Callable[[Any], Any]] = {
 
 
 def _nights(trial: Trial) -> None:
-    """Appends a day and reruns some jobs, trusting recent checks. The figures are the last night's."""
+    """Appends days and reruns jobs, trusting recent checks. The figures are the last night's."""
     client, name = trial.connect(), trial.source["name"]
     trust: Json = {"trust_checks_within": "7d"}
     for output, plan in NIGHTLY.items():

@@ -63,8 +63,8 @@ def each_part(
 ) -> list[T]:
     """Hands each part's number and cells to `send`, on a few threads. The parts form a grid.
 
-    Chunks that are only read may be read twice, which is cheaper than the temporary file. Those that
-    are costly may not.
+    Chunks that are only read may be read twice, which is cheaper than the temporary file. Those
+    that are costly may not.
     """
     axes = zip(*parts, strict=True)
     grid = [sorted({end for span in axis for end in (span.start, span.stop)}) for axis in axes]

@@ -87,8 +87,8 @@ SHIFTS: dict[str, tuple[Step, bool]] = {
 
 @pytest.mark.parametrize("case", SHIFTS)
 def test_a_file_is_new_again_once_a_shift_has_dropped_it(site: Importer, case: str) -> None:
-    (step, is_dropped), name = SHIFTS[case], site.load(reading(site, 1)).name
-    site.cluster.run("import", last := reading(site, 2), name, "--append-dim=obs")
+    (step, is_dropped), name = SHIFTS[case], site.load(reading(site, 1.0)).name
+    site.cluster.run("import", last := reading(site, 2.0), name, "--append-dim=obs")
     step(site.client[name]).submit(name, overwrite=True).result()
     if is_dropped:
         site.cluster.run("import", last.as_uri(), name, "--append-dim=obs")
