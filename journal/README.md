@@ -123,6 +123,8 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Backups of a running cluster](running-backups.md) | One pinned state, whose bricks the nodes copy |
 | [An analyst's steps](analysis.md) | Functions by name, moves of cells, and whole lines |
 | [Long lists, formulas and lines](long-lists.md) | Lists are packed beside the record, and a large quantile is found by digits |
+| [Hot cells and single days](hot-cells.md) | Readers share whole answers, and a job's size counts its tiles |
+| [Reruns with parity](revised-rows.md) | A keeper takes the replaced tiles out of last night's sums |
 | [Everyday jobs](everyday-jobs.md) | Tables are streamed, and outputs are cut where their sources are |
 | [Transport](transport.md), [local processes](local-processes.md), [files](files.md) | |
 

@@ -45,4 +45,4 @@ The wait is for a piece's bytes, which are not asked for until its seed has come
 - The target of 2 limits. Where links are as slow as disks, a cell must reach three voters by one or the other, so read and sent come to 3 at least.
 - A climatology of an array whose columns are not dealt to one shard took 9.5 limits, and was not changed.
 - Different reductions of one source, submitted together, each read it.
-- Jobs of one day, and thousands of readers, were not worked on.
+- Jobs of one day, and thousands of readers, have [a page of their own](hot-cells.md).

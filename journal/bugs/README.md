@@ -10,6 +10,10 @@
 | 103 | [backup-was-open-to-local-users](backup-was-open-to-local-users.md) | Earlier backups keep their modes |
 | 104 to 109 | [lesser-faults-of-disks-and-waits](lesser-faults-of-disks-and-waits.md) | A full ZFS |
 | 191 | [functions-gave-other-answers](functions-gave-other-answers.md) |  |
+| 200 | [other-means-hid-monthly-ones](200-other-means-hid-monthly-ones.md) | Groupings that begin alike |
+| 201 | [put-repeated-work-after-a-rechunk](201-put-repeated-work-after-a-rechunk.md) | Dask's `processes` scheduler |
+| 202 | [spared-work-went-with-the-next-job](202-spared-work-went-with-the-next-job.md) | One job's work beyond the quota |
+| 203 | [shifted-array-refused-a-dropped-file](203-shifted-array-refused-a-dropped-file.md) |  |
 | | [masked-was-nan](masked-was-nan.md) | Some uses of `masked` fail their line |
 
 ## The bugs of 0.4.0
