@@ -100,7 +100,11 @@ impl Digest {
     /// The hash of a value's wire form, which knows a variant by its place in its enum. A key that
     /// is stored must take enums [by their names](Self::by_names) instead.
     pub fn of_value(value: &impl Serialize) -> Self {
-        Self::of(&postcard::to_stdvec(value).expect("plain data always serialises"))
+        // Most are short, and a job hashes hundreds for each brick.
+        match postcard::to_slice(value, &mut [0; 256]) {
+            Ok(bytes) => Self::of(bytes),
+            Err(_) => Self::of(&postcard::to_stdvec(value).expect("plain data always serialises")),
+        }
     }
 }
 

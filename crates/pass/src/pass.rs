@@ -127,6 +127,9 @@ impl Pass {
                     memory.tiles += kernel.memory_bytes(types.len())
                 }
                 TileMaker::Cascade(slices) => memory.tiles += slices.memory_bytes(),
+                TileMaker::Stencil(windows) => {
+                    memory.tiles += windows.scratch_bytes(&self.formula.operators[*operator])
+                }
                 TileMaker::Chain(kernel) => memory.tiles += kernel.memory_bytes(),
                 TileMaker::Blocks(kernel) => {
                     memory.tiles +=

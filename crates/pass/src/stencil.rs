@@ -103,6 +103,19 @@ impl Windows {
         Self { sheets: sheets.map(|sheets| (sheets, on_pause.clone())), ..self }
     }
 
+    /// About what its kernel holds for a slice of a sheet: copies of the window, and of each layer.
+    pub fn scratch_bytes(&self, operator: &Operator) -> u64 {
+        let Some((sheets, _)) = &self.sheets else { return 0 };
+        let slices = slices(&self.stencil, &sheets.tile(&sheets.positions().start()));
+        let window =
+            self.stencil.window(&operator.domain, &slices.tile(&slices.positions().start()));
+        let layers = match &self.stencil.plain().kind {
+            StencilKind::Stack(layers) => layers.iter().map(|it| 2 * it.dtype.size()).sum(),
+            _ => 0,
+        };
+        window.outer.cells() * (3 * operator.dtype.size() + layers) as u64
+    }
+
     /// It is `Pending` after a program's pause, and after each slice of a sheet but the last.
     pub fn make(
         &mut self,

@@ -4,7 +4,7 @@ use std::{io, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 
-use crate::{Buffer, Priority};
+use crate::Buffer;
 
 /// What buffers, offsets and lengths must be multiples of under [`Access::Direct`] and
 /// [`Access::DirectRead`].
@@ -15,9 +15,8 @@ pub const DIRECT_ALIGN: usize = 4096;
 pub enum Access {
     /// For reading. It must exist.
     Read,
-    /// As `Read`, but it bypasses the page cache. What is [prefetched](File::prefetch) is read with
-    /// this priority. A read of such bytes waits for an I/O thread, so make it from a computing one.
-    Stream(Priority),
+    /// As `Read`, but it bypasses the page cache. Nothing is read ahead.
+    Uncached,
     /// As `Read`, with aligned reads that bypass the page cache where the file system can.
     DirectRead,
     /// For reading and writing. It is created if need be.
@@ -220,11 +219,9 @@ pub trait File: Send + Sync + 'static {
     fn set_modified(&self, time_ms: u64) -> io::Result<()>;
     /// Cuts it short, or extends it with zeros.
     fn resize(&self, size: u64) -> io::Result<()>;
-    /// Hints that these bytes will soon be read.
+    /// Hints that these bytes will soon be read, and not those after them.
     fn prefetch(&self, _bytes: Range<u64>) {}
-    /// Hints that the next read is of these bytes, and that those after them are not wanted.
-    fn expect_only(&self, _bytes: Range<u64>) {}
-    /// Whether it was opened as a [stream](Access::Stream), and so bypasses the page cache.
+    /// Whether it was opened [uncached](Access::Uncached).
     fn is_direct(&self) -> bool {
         false
     }

@@ -154,10 +154,6 @@ impl File for NamedFile {
         self.file.prefetch(bytes);
     }
 
-    fn expect_only(&self, bytes: Range<u64>) {
-        self.file.expect_only(bytes);
-    }
-
     fn is_direct(&self) -> bool {
         self.file.is_direct()
     }

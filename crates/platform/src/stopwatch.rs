@@ -102,7 +102,7 @@ impl Dial {
         let passed = (now - std::mem::replace(&mut self.since, now)).as_secs_f64();
         let count = |activity: Activity| self.under_way[activity as usize];
         let tasks = count(Summarise) + count(Compute);
-        // A task that waits to read lends its core to another.
+        // A task that waits to read leaves its core idle.
         let working = tasks.saturating_sub(count(Read));
         let holdup = [Read, Queue, ReadAhead, Write, Exchange, Reserve]
             .into_iter()

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, io::ErrorKind, path::Path};
 
 use halocline_core::Result;
 use halocline_platform::{
-    Access, Arbiter, DIRECT_ALIGN, Disk, Platform, Priority, real,
+    Access, Arbiter, DIRECT_ALIGN, Disk, Platform, real,
     sim::{DiskFaults, Drive, Machine, Net},
 };
 
@@ -123,11 +123,8 @@ fn direct_writes(disk: &dyn Disk) {
 fn streams(disk: &dyn Disk) {
     let bytes: Vec<u8> = (0..50_001u32).map(|i| (i % 251) as u8).collect();
     put(disk, "f", &bytes);
-    let file = disk.open("f", Access::Stream(Priority::Large)).unwrap();
-    for range in [5000..20_000, 7..4100, 45_000..50_001, 49_000..60_000] {
-        file.prefetch(range);
-    }
-    // Parts of blocks, a repeat, the ragged end, and bytes that were never prefetched.
+    let file = disk.open("f", Access::Uncached).unwrap();
+    // Parts of blocks, a repeat, and the ragged end.
     for range in [9000..20_000, 7..4100, 5000..9000, 7..4100, 45_001..50_001, 4000..30_000] {
         let mut read = vec![0; range.len()];
         file.read_at(&mut read, range.start as u64).unwrap();

@@ -1,5 +1,6 @@
 //! Reading a brick, from its own file and its layers.
 
+mod check;
 mod forms;
 
 use std::{collections::VecDeque, ops::Range, sync::Arc};

@@ -2,12 +2,17 @@
 
 mod rows;
 
-use std::{io, sync::Arc};
+use std::{
+    future::poll_fn,
+    io,
+    sync::Arc,
+    task::{Context, Poll, ready},
+};
 
 use futures::{FutureExt, future::BoxFuture};
 use halocline_core::{Counter, DType, Digest, Packing, Result, ShardId, TILE_CELLS, Tiling};
 use halocline_kernels::tile;
-use halocline_platform::{Access, Account, Activity, Buffer, DIRECT_ALIGN, File};
+use halocline_platform::{Access, Account, Activity, Buffer, DIRECT_ALIGN, File, Lap};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -135,6 +140,8 @@ pub struct Draft {
     packer: Option<Packer>,
     /// The write in flight.
     writing: Option<BoxFuture<'static, io::Result<()>>>,
+    /// While the next one waits for that.
+    waiting: Option<Lap>,
 }
 
 struct DraftFile {
@@ -198,7 +205,13 @@ impl Draft {
         let most = count * tile::bound(tiling.largest_tile() as usize * dtype.size());
         let buffer = Buffer::take(most.min(buffer_bytes()));
         let packer = Packer::new(dtype, tiling, store.compress, buffer);
-        Ok(Self { file, account: account.clone(), packer: Some(packer), writing: None })
+        Ok(Self {
+            file,
+            account: account.clone(),
+            packer: Some(packer),
+            writing: None,
+            waiting: None,
+        })
     }
 
     pub(crate) fn store(&self) -> &Store {
@@ -210,13 +223,12 @@ impl Draft {
     }
 
     pub(crate) fn index(&mut self) -> &mut Index {
-        &mut self.packer.as_mut().expect("a draft is dropped after an error").index
+        &mut self.packer().index
     }
 
     /// Takes a tile that lies in a layer, with the hashes of its cells and of its bytes.
     pub(crate) fn share(&mut self, position: &[u64], extent: Extent, cells: Digest, bytes: Digest) {
-        let Packer { index, stored_hashes, .. } =
-            self.packer.as_mut().expect("a draft is dropped after an error");
+        let Packer { index, stored_hashes, .. } = self.packer();
         let number = index.contents.number(position);
         index.extents[number] = extent;
         (index.contents.tiles[number], stored_hashes[number]) = (cells, bytes);
@@ -229,8 +241,7 @@ impl Draft {
 
     /// Has the rim cut from the tiles that are added from now on, and stored beside them.
     pub fn cut_rim(&mut self, cutter: RimCutter, terms: RimTerms) {
-        self.packer.as_mut().expect("a draft is dropped after an error").rim =
-            Some((cutter, terms));
+        self.packer().rim = Some((cutter, terms));
     }
 
     /// Runs `work`, which adds tiles while there is room, on a computing thread.
@@ -241,15 +252,27 @@ impl Draft {
         let mut packer = self.packer.take().expect("a draft is dropped after an error");
         let store = self.file.store.clone();
         let step = store.step(&self.account, move || (work(&mut packer), packer));
-        let (result, mut packer) = step.await;
-        if !packer.has_room() {
-            let _waiting = self.account.lap(Activity::Write);
-            self.written().await?;
-            let (full, offset) = packer.swap();
-            self.writing = Some(self.write(full, offset));
-        }
+        let (result, packer) = step.await;
         self.packer = Some(packer);
+        poll_fn(|context| self.poll_room(context)).await?;
         result
+    }
+
+    /// For adding tiles on a computing thread, while it [has room](Packer::has_room).
+    pub fn packer(&mut self) -> &mut Packer {
+        self.packer.as_mut().expect("a draft is dropped after an error")
+    }
+
+    /// Starts to write its buffer if that is full, once the last write has ended.
+    pub fn poll_room(&mut self, context: &mut Context) -> Poll<Result<()>> {
+        if self.packer().has_room() {
+            return Poll::Ready(Ok(()));
+        }
+        self.waiting = self.waiting.take().or_else(|| self.account.lap(Activity::Write));
+        ready!(self.poll_written(context))?;
+        let (full, offset) = self.packer().swap();
+        (self.writing, self.waiting) = (Some(self.write(full, offset)), None);
+        Poll::Ready(Ok(()))
     }
 
     /// Starts a write.
@@ -275,8 +298,11 @@ impl Draft {
         self.file.store.at_disk(self.file.shard, self.account.share, len, write)
     }
 
-    async fn written(&mut self) -> io::Result<()> {
-        futures::future::OptionFuture::from(self.writing.take()).await.unwrap_or(Ok(()))
+    fn poll_written(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        let Some(writing) = &mut self.writing else { return Poll::Ready(Ok(())) };
+        let written = ready!(writing.poll_unpin(context));
+        self.writing = None;
+        Poll::Ready(written)
     }
 
     /// Writes the rest, syncs it and names it. Gives its entry and its size.
@@ -288,7 +314,7 @@ impl Draft {
         held: impl Send,
     ) -> Result<(Entry, Size)> {
         let (store, _writing) = (self.file.store.clone(), self.account.lap(Activity::Write));
-        self.written().await?;
+        poll_fn(|context| self.poll_written(context)).await?;
         let mut packer = self.packer.take().expect("a draft is dropped after an error");
         packer.index.contents.total_hashes = total_hashes;
         let (entry, draft) = (Entry { key, hash: packer.index.contents.hash() }, self.file.clone());

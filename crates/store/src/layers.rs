@@ -17,8 +17,8 @@ use crate::{
     shards::{folder, path},
 };
 
-/// Tiles copied in one turn on a core.
-const STEP_TILES: usize = 24;
+/// Tiles copied or checked in one turn on a core.
+pub(crate) const STEP_TILES: usize = 24;
 
 /// Tiles of an earlier brick that a new one has too.
 pub struct Inheritance {

@@ -13,7 +13,7 @@ use crate::{
     Entry, Manifest, Store,
     condition::is_damaged,
     record::v1,
-    shards::{ROOT, UNCACHED, folder, missing, path},
+    shards::{ROOT, folder, missing, path},
 };
 
 /// Starts the name of a manifest's file. Format 1 fixes it.
@@ -29,7 +29,7 @@ impl Store {
 
     /// Checks a manifest on the disk itself, and raises the alarm if it must be written again.
     pub fn manifest_uncached(&self, shard: ShardId, hash: Digest) -> Result<Manifest> {
-        self.stored_manifest(shard, hash, UNCACHED)
+        self.stored_manifest(shard, hash, Access::Uncached)
     }
 
     /// Reads a manifest that this node may well lack, without raising the alarm.
@@ -112,7 +112,7 @@ impl Store {
         let len = bytes.len() as u64;
         // The manifest is checked by its hash, so it needs no draft, and the three syncs can share a wait.
         let file = self.blocking(move |store| {
-            let is_whole = store.read_manifest(shard, hash, UNCACHED).is_ok();
+            let is_whole = store.read_manifest(shard, hash, Access::Uncached).is_ok();
             let file = store.platform.disk.open(&manifest_path(shard, hash), Access::Write)?;
             if !is_whole {
                 // A file that has bytes may be committed and sound, and gets only the same again.

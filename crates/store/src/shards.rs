@@ -8,7 +8,7 @@ use std::{
 };
 
 use halocline_core::{Digest, Error, JobId, Result, ShardId, StageId, ensure, error};
-use halocline_platform::{Access, Account, Activity, Before, Platform, Priority, Share};
+use halocline_platform::{Access, Account, Activity, Before, Platform, Share};
 pub(crate) use halocline_platform::{DRAFT_PREFIX, SHARDS_FOLDER as ROOT};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -22,9 +22,6 @@ use crate::{
     queue::{Load, OnCore},
     record::v1,
 };
-
-/// How a file is opened to check it, since the page cache could hide rot.
-pub(crate) const UNCACHED: Access = Access::Stream(Priority::Large);
 
 /// A handle to a node's shards. Methods that are not `async` may block.
 #[derive(Clone)]
@@ -172,27 +169,14 @@ impl Store {
         self.check_has(shard, [&entry])
     }
 
-    /// Opens one of `count` bricks of about the same size that will be read in turn. If together they
-    /// would fill half the machine's memory, they bypass the page cache, which could not keep them.
-    pub fn brick_of_many(
-        &self,
-        shard: ShardId,
-        entry: Entry,
-        count: u64,
-        account: &Account,
-    ) -> Result<Brick> {
-        let brick = self.brick(shard, entry, account)?;
-        let fits =
-            brick.stored_bytes().saturating_mul(count) < self.platform.host.memory_bytes() / 2;
-        if fits { Ok(brick) } else { self.brick_uncached(shard, entry, account) }
-    }
-
-    /// Opens a brick whose tiles are to come from the disk itself.
+    /// Opens a brick whose tiles are to come from the disk itself, and not from the page cache. That could
+    /// hide rot, and is no use to a source that it cannot keep.
     pub fn brick_uncached(&self, shard: ShardId, entry: Entry, account: &Account) -> Result<Brick> {
-        self.open_brick(shard, entry, Access::Stream(account.priority()), account)
+        self.open_brick(shard, entry, Access::Uncached, account)
     }
 
-    fn open_brick(
+    /// Opens a brick for reading, in either way.
+    pub fn open_brick(
         &self,
         shard: ShardId,
         entry: Entry,

@@ -12,14 +12,11 @@ use halocline_core::{Digest, Result, ShardId, ensure};
 use halocline_platform::{Access, Account, Disk, Stray};
 
 use crate::{
-    Brick, Buffer, Entry, Store,
+    Brick, Entry, Store,
     record::v1,
     sealing::MANIFEST_PREFIX,
-    shards::{UNCACHED, folder, missing, parse_folder},
+    shards::{folder, missing, parse_folder},
 };
-
-/// Tiles checked in one turn on a core.
-const STEP_TILES: usize = 24;
 
 /// Tells a file from all others: its disk, its number there, and the hash of its index.
 type FileId = (usize, u64, Digest);
@@ -112,7 +109,7 @@ impl Store {
         entry: Entry,
         account: &Account,
     ) -> Result<Brick> {
-        let open = |path: &str| disk.open(path, UNCACHED).map_err(missing);
+        let open = |path: &str| disk.open(path, Access::Uncached).map_err(missing);
         Brick::open(shard, entry, &open, self.conditions.clone(), account.clone(), Box::new(|| {}))
     }
 
@@ -210,22 +207,14 @@ impl Store {
         self.blocking(move |store| Ok(store.platform.disk.remove_stray(&stray)?)).await
     }
 
-    async fn read_through(&self, disk: usize, mut brick: Brick, round: &mut Round) -> Result<()> {
+    async fn read_through(&self, disk: usize, brick: Brick, round: &mut Round) -> Result<()> {
         ensure!(!brick.is_damaged(), Unavailable, "a replica's copy is damaged");
-        let (files, account) = (ids(disk, &brick), brick.account().clone());
+        let files = ids(disk, &brick);
         if round.sound.contains(&files) {
             return Ok(());
         }
         let tiles = brick.tiles();
-        brick.read_ahead(tiles.iter().cloned());
-        for some in tiles.chunks(STEP_TILES) {
-            let (some, mut cells) = (some.to_vec(), Buffer::default());
-            let read = move || {
-                let read = some.iter().try_for_each(|it| brick.read_tile(it, &mut cells).map(drop));
-                read.map(|()| brick)
-            };
-            brick = self.step(&account, read).await?;
-        }
+        self.check_tiles(brick, tiles).await?;
         round.sound.insert(files);
         Ok(())
     }

@@ -77,6 +77,7 @@ pub(crate) fn is_worth_preloading<'a>(
 }
 
 /// Where some tiles of an open brick are stored.
+#[derive(Clone)]
 pub struct Stretch {
     pub(crate) files: Vec<Arc<dyn File>>,
     /// The path of one of the files, which are all on one disk.
@@ -94,18 +95,23 @@ impl Stretch {
 
     /// Reads the tiles' stored forms without checking them. It blocks.
     pub(crate) fn read(&self) -> Result<Vec<Bytes>> {
-        let (_reading, mut tiles) = (self.account.lap(Activity::ReadAhead), Vec::new());
-        let length = |range: &Range<u64>| (range.end - range.start) as usize;
+        let _reading = self.account.lap(Activity::ReadAhead);
         self.account.add(Counter::BytesRead, self.bytes);
-        let side_by_side = |left: &Extent, right: &Extent| {
+        // A pass may cross the order in which they were written, as a stencil does.
+        let mut stored = Vec::from_iter(self.tiles.iter().enumerate());
+        stored.sort_by_key(|(_, extent)| (extent.file, extent.bytes.start));
+        let side_by_side = |(_, left): &(_, &Extent), (_, right): &(_, &Extent)| {
             (left.file, left.bytes.end) == (right.file, right.bytes.start)
         };
-        for joined in self.tiles.chunk_by(side_by_side) {
-            let range = joined[0].bytes.start..joined[joined.len() - 1].bytes.end;
-            let file = &self.files[joined[0].file];
-            file.expect_only(range.clone());
+        let mut tiles = vec![Bytes::new(); stored.len()];
+        for joined in stored.chunk_by(side_by_side) {
+            let ((_, first), (_, last)) = (joined[0], joined[joined.len() - 1]);
+            let (file, range) = (&self.files[first.file], first.bytes.start..last.bytes.end);
+            file.prefetch(range.clone());
             let mut bytes = file.read_range(range)?;
-            tiles.extend(joined.iter().map(|extent| bytes.split_to(length(&extent.bytes))));
+            for &(place, Extent { bytes: Range { start, end }, .. }) in joined {
+                tiles[place] = bytes.split_to((end - start) as usize);
+            }
         }
         Ok(tiles)
     }

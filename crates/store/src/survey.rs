@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, io};
 
 use halocline_core::{Digest, Result, ShardId};
-use halocline_platform::{Account, Share};
+use halocline_platform::{Access, Account, Share};
 
 use crate::{
     Brick, Entry, Store,
@@ -12,7 +12,7 @@ use crate::{
     record::v1,
     rims::RIM_PREFIX,
     sealing::MANIFEST_PREFIX,
-    shards::{DRAFT_PREFIX, UNCACHED, folder, path},
+    shards::{DRAFT_PREFIX, folder, path},
 };
 
 /// A file of the store that is not known to be damaged, under the newest of its names.
@@ -82,7 +82,7 @@ impl Store {
     /// which the caller must read the [own tiles](Brick::own_tiles), and then call [`Store::end_check`].
     pub fn begin_check(&self, file: &StoredFile, account: &Account) -> Result<Option<Brick>> {
         let (store, shard) = (self.clone(), file.shard);
-        let handle = match self.platform.disk.open(&file.path(), UNCACHED) {
+        let handle = match self.platform.disk.open(&file.path(), Access::Uncached) {
             Ok(handle) => handle,
             Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(None),
             Err(cause) => {

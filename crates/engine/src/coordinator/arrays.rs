@@ -169,7 +169,12 @@ impl Arrays {
         }
 
         let manifests = self.manifests_by_node(&reads, &placement, !striped.is_empty());
+        let sources = BTreeSet::from_iter(reads.iter().chain(tables.keys()));
         let spec = Spec {
+            stored_bytes: sources
+                .into_iter()
+                .flat_map(|it| self.0[it].located.sizes.values())
+                .sum(),
             user: user_number(&submission.user),
             reuse: submission.reuse,
             trust_checks_within: submission.trust_checks_within,

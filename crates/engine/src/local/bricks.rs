@@ -2,7 +2,7 @@
 
 use std::{
     future::poll_fn,
-    task::{Context, Poll},
+    task::{Context, Poll, Waker, ready},
     time::Duration,
 };
 
@@ -11,14 +11,11 @@ use halocline_platform::Account;
 use halocline_store::{Brick, Buffer, Draft, Entry, Inheritance, Key, Packer, RimCutter, Size};
 use tokio::sync::SemaphorePermit;
 
-use super::LocalNode;
+use super::{LocalNode, turns::Work};
 use crate::wire::RimOrder;
 
-/// Tiles in one turn on a core. A small job never waits longer than that, about a millisecond.
+/// Tiles in the shortest turn on a core. Another job never waits longer than that, about a millisecond.
 pub const STEP_TILES: usize = 12;
-/// A turn goes on for up to so many times as long while no other job wants the core. Ending one wakes
-/// two threads, which in a virtual machine costs as much as a tile.
-const LONGEST_TURN: usize = 4;
 /// The tiles, the state and the bytes read ahead that one producer holds.
 pub const PRODUCER_BYTES: u64 = 6 << 20;
 
@@ -103,6 +100,42 @@ impl Producer for TileByTile {
     }
 }
 
+struct Writing {
+    draft: Draft,
+    producer: Box<dyn Producer>,
+}
+
+impl Work for Writing {
+    fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<()>> {
+        ready!(self.draft.poll_room(context))?;
+        self.producer.poll_ready(context)
+    }
+
+    fn is_blocked(&mut self) -> bool {
+        !self.draft.packer().has_room()
+    }
+
+    fn advance(&mut self) -> Result<bool> {
+        self.producer.advance(self.draft.packer())
+    }
+}
+
+struct Steps<S> {
+    state: S,
+    poll_ready: PollReady<S>,
+    advance: fn(&mut S) -> Result<bool>,
+}
+
+impl<S: Send + 'static> Work for Steps<S> {
+    fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<()>> {
+        (self.poll_ready)(&mut self.state, context)
+    }
+
+    fn advance(&mut self) -> Result<bool> {
+        (self.advance)(&mut self.state)
+    }
+}
+
 impl LocalNode {
     /// Starts a brick of a shard.
     pub(crate) async fn draft(
@@ -156,35 +189,20 @@ impl LocalNode {
         mut producer: Box<dyn Producer>,
         account: &Account,
     ) -> Result<(Entry, Size, Vec<Digest>)> {
+        // Its first reads are then made while its file is.
+        _ = producer.poll_ready(&mut Context::from_waker(Waker::noop()))?;
         let mut draft = self.draft(shard, form, account).await?;
         draft.set_slabs(producer.slab_keys());
         if let Some(inheritance) = producer.inheritance() {
             draft.inherit(inheritance).await?;
         }
-        let mut more = true;
-        while more {
-            poll_fn(|context| producer.poll_ready(context)).await?;
-            let mut tiles = self.turn(STEP_TILES, account);
-            let step = draft.pack(move |packer| {
-                while more && packer.has_room() && tiles.next().is_some() {
-                    more = producer.advance(packer)?;
-                }
-                Ok((producer, more))
-            });
-            (producer, more) = step.await?;
-        }
+        let Writing { mut draft, producer } =
+            self.in_turns(account, STEP_TILES, Writing { draft, producer }).await?;
         let total_hashes = producer.total_hashes();
         drop(producer);
+        poll_fn(|context| draft.poll_room(context)).await?;
         let (entry, size) = draft.finish(key, total_hashes.clone(), held).await?;
         Ok((entry, size, total_hashes))
-    }
-
-    /// Counts the tiles of a turn on a core, which can end after each `few` of them.
-    fn turn(&self, few: usize, account: &Account) -> impl Iterator<Item = usize> + use<> {
-        let (workers, share) = (self.platform.workers.clone(), account.share);
-        let goes_on =
-            move |&done: &usize| done < few || done % few > 0 || !workers.is_core_wanted(share);
-        (0..LONGEST_TURN * few).take_while(goes_on)
     }
 
     /// Advances some work that writes nothing to its end, a turn on a core at a time.
@@ -192,24 +210,13 @@ impl LocalNode {
         &self,
         account: &Account,
         bytes: u64,
-        mut state: S,
+        state: S,
         poll_ready: PollReady<S>,
         advance: fn(&mut S) -> Result<bool>,
     ) -> Result<S> {
         let _memory = self.memory.buffers(bytes, account).await?;
-        let mut more = true;
-        while more {
-            poll_fn(|context| poll_ready(&mut state, context)).await?;
-            let mut tiles = self.turn(2 * STEP_TILES, account);
-            let step = self.store.step(account, move || -> Result<_> {
-                while more && tiles.next().is_some() {
-                    more = advance(&mut state)?;
-                }
-                Ok((state, more))
-            });
-            (state, more) = step.await?;
-        }
-        Ok(state)
+        let steps = Steps { state, poll_ready, advance };
+        Ok(self.in_turns(account, 2 * STEP_TILES, steps).await?.state)
     }
 
     /// Reads and checks every tile of a brick, from the disk: the page cache could hide rot.
@@ -256,18 +263,11 @@ impl LocalNode {
     /// Reads and checks some of a brick's tiles.
     pub(crate) async fn check_tiles(
         &self,
-        mut brick: Brick,
+        brick: Brick,
         tiles: Vec<Vec<u64>>,
         account: &Account,
     ) -> Result<Brick> {
-        brick.read_ahead(tiles.iter().cloned());
-        let state = (brick, tiles.into_iter(), Buffer::default());
-        let at_hand: PollReady<_> = |_, _| Poll::Ready(Ok(()));
-        let reading =
-            self.in_steps(account, PRODUCER_BYTES, state, at_hand, |(brick, tiles, cells)| {
-                let Some(position) = tiles.next() else { return Ok(false) };
-                brick.check_tile(&position, cells).map(|()| true)
-            });
-        Ok(reading.await?.0)
+        let _memory = self.memory.buffers(PRODUCER_BYTES, account).await?;
+        self.store.check_tiles(brick, tiles).await
     }
 }

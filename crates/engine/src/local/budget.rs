@@ -33,11 +33,16 @@ impl Reservation {
         Bytes::from_owner(Held { bytes: bytes.into(), _guard: self })
     }
 
-    /// The same for the parts of a reply, but for no longer than `limit`, in case they are never sent.
-    pub(crate) fn attach_for(self, mut parts: Vec<Bytes>, limit: Duration) -> Vec<Bytes> {
+    /// The same room, but for no longer than `limit`, in case a reply that holds it is never sent.
+    pub(crate) fn for_at_most(self, limit: Duration) -> Self {
         let (guard, sent) = oneshot::channel::<()>();
         tokio::spawn(timeout(limit, sent).map(|_| drop(self)));
-        parts.push(Bytes::from_owner(Held { bytes: Bytes::new(), _guard: guard }));
+        Self::of(guard)
+    }
+
+    /// Attaches that to the parts of a reply.
+    pub(crate) fn attach_for(self, mut parts: Vec<Bytes>, limit: Duration) -> Vec<Bytes> {
+        parts.push(self.for_at_most(limit).attach(Bytes::new()));
         parts
     }
 }

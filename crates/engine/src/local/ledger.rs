@@ -1,12 +1,13 @@
 //! The one account of a node's `--memory`, from which every use takes what the others leave.
 //!
 //! **Why no wait can close a circle.** A holder of one [`Use`] waits only for uses that come later, on
-//! any node. A use that holds nothing is granted its next request, whatever the others hold. So the
-//! last use always goes on, and gives its memory back; then so does the one before it, and so on.
+//! any node. A use that holds nothing is granted its next ordinary request, whatever the others hold. So
+//! the last use always goes on, and gives its memory back; then so does the one before it, and so on.
 //!
 //! **Why the total is bounded.** Any other request must fit under the [ceilings](CEILINGS), which leave
-//! room for those first ones. Only first requests that together outgrow that room can pass the limit. So
-//! a [huge](Class::Huge) one first waits for as long as others keep giving memory back.
+//! room for those first ones. A first request that is larger than an ordinary one must fit in the
+//! memory, and other work drains until it does. If that comes to a standstill, a job is
+//! [refused](Shortage), which also breaks any circle. What is only [kept](Keeper) gives way to all.
 
 use std::{
     cmp::Reverse,
@@ -20,7 +21,10 @@ use std::{
 
 use halocline_platform::Share;
 use parking_lot::Mutex;
-use tokio::{sync::oneshot, time::timeout};
+use tokio::{
+    sync::{Notify, oneshot},
+    time::{Instant, timeout},
+};
 
 /// Limits are given in parts, of which the memory has this many.
 const PARTS: u64 = 32;
@@ -32,10 +36,17 @@ const SMALL_PARTS: u64 = 2;
 /// One ordinary pass of each kind takes about this much. A smaller `--memory` still lowers the most for
 /// each use, but not the total.
 pub const LEAST_LIMIT_BYTES: u64 = 64 << 20;
-/// No request is huge that an ordinary pass makes.
-const LEAST_HUGE_BYTES: u64 = 16 << 20;
-/// A huge request stops waiting if no memory has come free in this time.
+/// The most that an ordinary pass asks for.
+const ORDINARY_BYTES: u64 = 16 << 20;
+/// A larger first request looks this often whether memory is still coming free. If not, one that
+/// belongs to no job goes ahead, since nothing could tell it to ask for less.
 const STANDSTILL: Duration = Duration::from_millis(250);
+/// A job is refused after a standstill of so long, if its own work is in the way.
+const OWN_PATIENCE: Duration = Duration::from_secs(2);
+/// The same if other jobs are. The oldest waits twice as long, so that the others give way to it.
+const PATIENCE: Duration = Duration::from_secs(15);
+/// What a [`Keeper`] may have however much is reserved.
+const LEAST_KEPT_BYTES: u64 = 4 << 20;
 
 /// What memory is for, in the order in which one may wait for another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -92,6 +103,24 @@ impl Use {
     }
 }
 
+/// What holds memory without waiting for it, and can drop what it holds. The first goes first.
+#[derive(Clone, Copy)]
+pub enum Keeper {
+    /// It has the room that the others leave.
+    Stretches,
+    /// Its values are dear, so the ceilings share what it leaves.
+    Memo,
+}
+
+/// Why a job's request cannot be granted.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Shortage {
+    /// With what the job holds, and cannot give back without it, it comes to so many bytes.
+    Own(u64),
+    /// Other jobs hold the memory, and do not get on either.
+    Others,
+}
+
 /// Requests of one class never queue behind those of another.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Class {
@@ -118,6 +147,7 @@ struct Queue {
 }
 
 struct Waiter {
+    job: u64,
     bytes: u64,
     granted: oneshot::Sender<()>,
 }
@@ -127,13 +157,16 @@ struct State {
     /// Only those that hold something or wait.
     queues: BTreeMap<QueueId, Queue>,
     held_by_level: [u64; CEILINGS.len()],
+    held_by_job: BTreeMap<(u64, Use), u64>,
     tickets: u64,
 }
 
 pub struct Ledger {
-    bytes: u64,
-    /// What the memo holds now. It cannot wait, so the others share what it leaves.
-    pub memo_bytes: Arc<AtomicU64>,
+    pub bytes: u64,
+    /// What each [`Keeper`] holds now.
+    kept: [AtomicU64; 2],
+    /// Told when a reservation needs some of that.
+    pub overdrawn: Notify,
     state: Mutex<State>,
 }
 
@@ -142,12 +175,14 @@ pub struct Entry {
     ledger: Arc<Ledger>,
     queue: QueueId,
     ticket: u64,
+    job: u64,
     bytes: u64,
 }
 
 impl Ledger {
     pub fn new(bytes: u64) -> Arc<Self> {
-        Arc::new(Self { bytes, memo_bytes: Arc::default(), state: Mutex::default() })
+        let (kept, overdrawn, state) = Default::default();
+        Arc::new(Self { bytes, kept, overdrawn, state })
     }
 
     /// The most that one user may hold for this purpose, unless one request is larger.
@@ -155,8 +190,17 @@ impl Ledger {
         self.bytes / PARTS * purpose.most_parts()
     }
 
-    pub fn unreserved(&self) -> u64 {
-        self.bytes.saturating_sub(self.memo_bytes.load(Relaxed) + self.state.lock().held())
+    /// The most that a keeper may hold now.
+    pub fn room_for(&self, keeper: Keeper) -> u64 {
+        let room = match keeper {
+            Keeper::Stretches => self.limit(),
+            Keeper::Memo => self.total(),
+        };
+        room.saturating_sub(self.state.lock().held()).max(LEAST_KEPT_BYTES)
+    }
+
+    pub fn note_kept(&self, keeper: Keeper, bytes: u64) {
+        self.kept[keeper as usize].store(bytes, Relaxed);
     }
 
     pub fn is_wanted(&self, purpose: Use) -> bool {
@@ -164,36 +208,75 @@ impl Ledger {
     }
 
     fn is_huge(&self, bytes: u64) -> bool {
-        bytes > LEAST_HUGE_BYTES.max(self.bytes / PARTS * SMALL_PARTS)
+        bytes > ORDINARY_BYTES.max(self.bytes / PARTS * SMALL_PARTS)
     }
 
-    /// Waits for room.
-    pub async fn reserve(self: &Arc<Self>, purpose: Use, share: Share, bytes: u64) -> Entry {
+    /// Waits for room. Work that belongs to no job is never refused.
+    pub async fn reserve(
+        self: &Arc<Self>,
+        purpose: Use,
+        share: Share,
+        bytes: u64,
+    ) -> Result<Entry, Shortage> {
+        let is_jobs = share.job != Share::outside_jobs(0).job;
+        if is_jobs && bytes > self.total() {
+            return Err(Shortage::Own(bytes));
+        }
         let (granted, mut grant) = oneshot::channel();
         let entry = {
             let mut state = self.state.lock();
             let entry = self.entry(&mut state, purpose, share, bytes);
-            let waiter = Waiter { bytes: entry.bytes, granted };
+            let waiter = Waiter { job: entry.job, bytes: entry.bytes, granted };
             state.queues.entry(entry.queue).or_default().waiting.insert(entry.ticket, waiter);
             self.grant_what_fits(&mut state);
             entry
         };
-        if entry.queue.class != Class::Huge {
+        if bytes <= ORDINARY_BYTES {
             grant.await.expect("only its entry removes a waiter");
-            return entry;
+            return Ok(entry);
         }
-        let mut held_before = self.state.lock().held();
+        let (mut least_held, mut since) = (self.state.lock().held(), Instant::now());
         while timeout(STANDSTILL, &mut grant).await.is_err() {
             let mut state = self.state.lock();
-            if state.held() >= held_before && state.is_idle(entry.queue) {
-                let rivals = state.heads().into_iter().map(|(id, _)| id);
-                let next = rivals.into_iter().find(|id| id.is_like(entry.queue));
-                state.grant(next.expect("this request waits there"));
+            if !state.is_first(&entry) || state.held() < least_held {
+                (least_held, since) = (state.held(), Instant::now());
+            } else if !is_jobs {
+                state.grant(entry.queue);
                 self.grant_what_fits(&mut state);
+            } else {
+                match self.obstacle(&state, &entry) {
+                    Some((shortage, patience)) if since.elapsed() >= patience => {
+                        return Err(shortage);
+                    }
+                    Some(_) => {}
+                    None => since = Instant::now(),
+                }
             }
-            held_before = state.held();
         }
-        entry
+        Ok(entry)
+    }
+
+    /// What may keep a first request from ever fitting, and how long to hope that it will not.
+    fn obstacle(&self, state: &State, entry: &Entry) -> Option<(Shortage, Duration)> {
+        let (mut own, mut all, mut holders) = (entry.bytes, entry.bytes, Vec::new());
+        for (&(job, purpose), &bytes) in &state.held_by_job {
+            if purpose < entry.queue.purpose {
+                (own, all) = (own + u64::from(job == entry.job) * bytes, all + bytes);
+                holders.push(job);
+            }
+        }
+        // Later uses always end, and their job's earlier ones may end with them.
+        let gets_on = |job: u64| {
+            let mut later =
+                state.held_by_job.range((job, entry.queue.purpose)..=(job, Use::Replies));
+            later.any(|(&(_, purpose), _)| purpose != Use::Spare)
+        };
+        if own > self.total() {
+            return (!gets_on(entry.job)).then_some((Shortage::Own(own), OWN_PATIENCE));
+        }
+        let is_oldest = holders.iter().all(|&job| job >= entry.job);
+        (all > self.total() && !holders.into_iter().any(gets_on))
+            .then_some((Shortage::Others, PATIENCE * (1 + u32::from(is_oldest))))
     }
 
     /// Room that is free now, and that no work at its level is waiting for.
@@ -211,7 +294,8 @@ impl Ledger {
         }
         let mut entry = self.entry(&mut state, purpose, share, bytes);
         entry.queue = id;
-        state.hold(id, entry.bytes);
+        state.hold(id, entry.job, entry.bytes);
+        self.grant_what_fits(&mut state);
         Some(entry)
     }
 
@@ -224,11 +308,17 @@ impl Ledger {
         let (user, is_medium) = (share.user, share.priority.is_medium());
         state.tickets += 1;
         let queue = QueueId { purpose, class, user, is_medium };
-        Entry { ledger: self.clone(), queue, ticket: state.tickets, bytes: bytes.max(1) }
+        let (ticket, job) = (state.tickets, share.job);
+        Entry { ledger: self.clone(), queue, ticket, job, bytes: bytes.max(1) }
     }
 
+    fn total(&self) -> u64 {
+        self.bytes.max(LEAST_LIMIT_BYTES)
+    }
+
+    /// What the ceilings are parts of.
     fn limit(&self) -> u64 {
-        self.bytes.max(LEAST_LIMIT_BYTES).saturating_sub(self.memo_bytes.load(Relaxed))
+        self.total().saturating_sub(self.kept[Keeper::Memo as usize].load(Relaxed))
     }
 
     /// Whether so many more bytes stay under every ceiling that counts them, raised by `extra_parts`.
@@ -244,18 +334,22 @@ impl Ledger {
         while let Some(next) = self.next_to_grant(state) {
             state.grant(next);
         }
+        if state.held() + self.kept.iter().map(|it| it.load(Relaxed)).sum::<u64>() > self.total() {
+            self.overdrawn.notify_one();
+        }
     }
 
     fn next_to_grant(&self, state: &State) -> Option<QueueId> {
         let heads = state.heads();
-        let is_first = |&&(id, _): &&(QueueId, u64)| state.is_idle(id);
-        let fits_at_all = |bytes| state.held() + bytes <= self.limit();
-        let mut firsts = heads.iter().filter(is_first).peekable();
-        // A first request that is left waiting is huge, and large work must drain to make room for it.
-        let is_draining = firsts.peek().is_some();
-        if let Some(&(id, _)) = firsts.find(|it| it.0.class != Class::Huge || fits_at_all(it.1)) {
+        let mut firsts = Vec::from_iter(heads.iter().filter(|&&(id, _)| state.is_idle(id)));
+        // Ordinary ones could otherwise take the room for a larger one each time that it came free.
+        firsts.sort_by_key(|&&(_, bytes)| bytes <= ORDINARY_BYTES);
+        let may_go = |bytes| bytes <= ORDINARY_BYTES || state.held() + bytes <= self.total();
+        if let Some(&&(id, _)) = firsts.iter().find(|&&&(_, bytes)| may_go(bytes)) {
             return Some(id);
         }
+        // Large work must drain to make room for a first request that is left waiting.
+        let is_draining = !firsts.is_empty();
         // Requests that do not fit keep others of their kind from passing them for ever.
         let mut stuck = Vec::<QueueId>::new();
         heads.into_iter().find_map(|(id, bytes)| {
@@ -295,6 +389,12 @@ impl State {
         alike.take_while(|(other, _)| other.is_like(id)).all(|(_, queue)| queue.held == 0)
     }
 
+    /// Whether a request is at the head of its queue, and its use and class hold nothing.
+    fn is_first(&self, entry: &Entry) -> bool {
+        let head = self.queues.get(&entry.queue).and_then(|it| it.waiting.first_key_value());
+        head.is_some_and(|(&ticket, _)| ticket == entry.ticket) && self.is_idle(entry.queue)
+    }
+
     /// The request at the head of each queue. Later uses go first, since their work is nearer its
     /// end, and then whoever holds least.
     fn heads(&self) -> Vec<(QueueId, u64)> {
@@ -308,13 +408,14 @@ impl State {
 
     fn grant(&mut self, id: QueueId) {
         let head = self.queues.get_mut(&id).and_then(|queue| queue.waiting.pop_first());
-        let (_, Waiter { bytes, granted }) = head.expect("the queue has a head");
-        self.hold(id, bytes);
+        let (_, Waiter { job, bytes, granted }) = head.expect("the queue has a head");
+        self.hold(id, job, bytes);
         // If nobody listens, its entry is about to be dropped.
         _ = granted.send(());
     }
 
-    fn hold(&mut self, id: QueueId, bytes: u64) {
+    fn hold(&mut self, id: QueueId, job: u64, bytes: u64) {
+        *self.held_by_job.entry((job, id.purpose)).or_default() += bytes;
         self.queues.entry(id).or_default().held += bytes;
         self.held_by_level[id.purpose.level()] += bytes;
     }
@@ -327,6 +428,9 @@ impl Drop for Entry {
         if queue.waiting.remove(&self.ticket).is_none() {
             queue.held -= self.bytes;
             state.held_by_level[self.queue.purpose.level()] -= self.bytes;
+            let name = (self.job, self.queue.purpose);
+            let rest = state.held_by_job.remove(&name).expect("its job holds it") - self.bytes;
+            state.held_by_job.extend((rest > 0).then_some((name, rest)));
         }
         if queue.held == 0 && queue.waiting.is_empty() {
             state.queues.remove(&self.queue);

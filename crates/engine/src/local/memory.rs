@@ -1,16 +1,13 @@
 //! What the parts of a node reserve their memory from. All of it is one [`Ledger`].
 
-use std::{
-    cmp::Reverse,
-    sync::{Arc, atomic::AtomicU64},
-};
+use std::{cmp::Reverse, sync::Arc};
 
-use halocline_core::{Error, Result, ensure};
+use halocline_core::{Error, Result, error};
 use halocline_platform::{Account, Activity, Priority, Share};
 
 use super::{
     Reservation,
-    ledger::{LEAST_LIMIT_BYTES, Ledger, Use},
+    ledger::{Keeper, Ledger, Shortage, Use},
 };
 
 /// The longest chain of exchanges in one formula.
@@ -31,17 +28,53 @@ impl MemoryUse {
 
     /// Waits for room for work that belongs to no job. It does not queue behind large jobs.
     pub async fn reserve(&self, bytes: u64) -> Reservation {
-        self.reserve_share(Share::outside_jobs(0).with(Priority::Small), bytes).await
+        let share = Share::outside_jobs(0).with(Priority::Small);
+        let entry = self.ledger.reserve(self.purpose, share, bytes).await;
+        Reservation::of(entry.expect("only a job is refused"))
     }
 
-    /// Waits for room for a job's work.
-    pub async fn reserve_share(&self, share: Share, bytes: u64) -> Reservation {
-        Reservation::of(self.ledger.reserve(self.purpose, share, bytes).await)
+    /// Waits for room for a job's work. It fails if that can never fit beside what the job holds.
+    pub async fn reserve_share(&self, share: Share, bytes: u64) -> Result<Reservation> {
+        let entry = self.ledger.reserve(self.purpose, share, bytes).await;
+        entry.map(Reservation::of).map_err(|shortage| match shortage {
+            Shortage::Own(bytes) => refusal(&self.ledger, bytes),
+            Shortage::Others => error!(Unavailable, "other jobs hold a node's memory; {REMEDY}"),
+        })
     }
 
     /// Whether anybody is waiting for room.
     pub fn is_wanted(&self) -> bool {
         self.ledger.is_wanted(self.purpose)
+    }
+}
+
+fn refusal(ledger: &Ledger, bytes: u64) -> Error {
+    error!(
+        Invalid,
+        "one brick of this needs {} MiB at once, and a node's --memory is {} MiB; {REMEDY}",
+        bytes.div_ceil(1 << 20),
+        ledger.bytes >> 20
+    )
+}
+
+/// The room of something that is only kept, and can be dropped at any time.
+#[derive(Clone)]
+pub struct KeptRoom {
+    ledger: Arc<Ledger>,
+    keeper: Keeper,
+    /// The most that it ever is.
+    pub most_bytes: u64,
+}
+
+impl KeptRoom {
+    /// What it is now. It shrinks when [reservations](Memory::overdrawn) need the memory.
+    pub fn bytes(&self) -> u64 {
+        self.ledger.room_for(self.keeper).min(self.most_bytes)
+    }
+
+    /// Says how much is kept.
+    pub fn note(&self, bytes: u64) {
+        self.ledger.note_kept(self.keeper, bytes);
     }
 }
 
@@ -57,17 +90,19 @@ pub struct Memory {
     pub import_checks: MemoryUse,
     pub rebuilds: MemoryUse,
     pub replies: MemoryUse,
-    /// The most for totals, carries and rims that others may ask for again.
-    pub memo_bytes: u64,
+    /// For totals, carries and rims that others may ask for again.
+    pub memo: KeptRoom,
+    /// For stored tiles that others have yet to take.
+    pub stretches: KeptRoom,
     /// What the totals of one tree's columns take on their way up. They are reserved as inputs.
     pub totals_bytes: u64,
-    bytes: u64,
 }
 
 impl Memory {
     pub fn new(bytes: u64) -> Self {
         let ledger = Ledger::new(bytes);
         let of = |purpose| MemoryUse { ledger: ledger.clone(), purpose };
+        let kept = |keeper| KeptRoom { ledger: ledger.clone(), keeper, most_bytes: bytes / 16 * 3 };
         Self {
             clients: of(Use::Clients),
             rows: of(Use::Rows),
@@ -78,9 +113,9 @@ impl Memory {
             import_checks: of(Use::ImportChecks),
             rebuilds: of(Use::Rebuilds),
             replies: of(Use::Replies),
-            memo_bytes: bytes / 16 * 3,
+            memo: kept(Keeper::Memo),
+            stretches: kept(Keeper::Stretches),
             totals_bytes: bytes / 16,
-            bytes,
             ledger,
         }
     }
@@ -96,14 +131,19 @@ impl Memory {
         MemoryUse { ledger: self.ledger.clone(), purpose: Use::Request(number) }
     }
 
-    /// Where the memo notes what it holds.
-    pub fn memo_gauge(&self) -> Arc<AtomicU64> {
-        self.ledger.memo_bytes.clone()
+    /// Waits until reservations need memory that is only kept. It is for one caller.
+    pub async fn overdrawn(&self) {
+        self.ledger.overdrawn.notified().await;
     }
 
-    /// What nothing has reserved. It may be used for what can be dropped at any time.
+    #[cfg(test)]
+    pub fn refusal(&self, bytes: u64) -> Error {
+        refusal(&self.ledger, bytes)
+    }
+
+    #[cfg(test)]
     pub fn unreserved(&self) -> u64 {
-        self.ledger.unreserved()
+        self.ledger.room_for(Keeper::Stretches)
     }
 
     /// Room for stretches that are asked for early, if there is any now.
@@ -111,19 +151,7 @@ impl Memory {
         self.ledger.try_reserve(Use::Spare, bytes).map(Reservation::of)
     }
 
-    /// Refuses a piece of work that would not fit even if it had the node to itself.
-    pub fn admit(&self, bytes: u64) -> Result<()> {
-        ensure!(
-            bytes <= self.bytes.max(LEAST_LIMIT_BYTES),
-            Invalid,
-            "one brick of this needs {} MiB at once, and a node's --memory is {} MiB; {REMEDY}",
-            bytes.div_ceil(1 << 20),
-            self.bytes >> 20
-        );
-        Ok(())
-    }
-
-    /// Whether an error is such a refusal. Nodes have unlike memories, so it shows no miscalculation.
+    /// Whether an error is for lack of memory. Nodes have unlike memories, so it shows no miscalculation.
     pub fn is_refusal(error: &Error) -> bool {
         error.message.contains(REMEDY)
     }
@@ -135,15 +163,14 @@ impl Memory {
 
     /// Waits for room to read or write a brick.
     pub async fn buffers(&self, bytes: u64, account: &Account) -> Result<Reservation> {
-        self.admit(bytes)?;
         let _waiting = account.lap(Activity::Reserve);
-        Ok(self.buffers.reserve_share(account.share, bytes).await)
+        self.buffers.reserve_share(account.share, bytes).await
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+    use std::time::Duration;
 
     use futures::{FutureExt, future::join_all};
     use tokio::time::{Instant, sleep, timeout};
@@ -157,10 +184,14 @@ mod tests {
         Share::outside_jobs(user)
     }
 
+    fn of_job(job: u64) -> Share {
+        Share { job, ..large(0) }
+    }
+
     /// Reserves so much again and again, for as long as that needs no wait.
     fn fill(of: &MemoryUse, share: Share, bytes: u64) -> Vec<Reservation> {
         let take = |_| tokio::task::unconstrained(of.reserve_share(share, bytes)).now_or_never();
-        (0..).map_while(take).collect()
+        (0..).map_while(take).map(Result::unwrap).collect()
     }
 
     fn uses(memory: &Memory) -> Vec<MemoryUse> {
@@ -175,7 +206,7 @@ mod tests {
     async fn reservations_of_all_kinds_together_stay_within_the_limit() {
         for is_reversed in [false, true] {
             let (memory, mut held) = (Memory::new(LIMIT), Vec::new());
-            memory.memo_gauge().store(memory.memo_bytes, Relaxed);
+            memory.memo.note(memory.memo.most_bytes);
             let mut uses = uses(&memory);
             is_reversed.then(|| uses.reverse());
             for priority in [Priority::Large, Priority::Medium, Priority::Small] {
@@ -183,11 +214,11 @@ mod tests {
                     held.extend(fill(of, large(user).with(priority), 4 * MIB));
                 }
             }
-            let bytes = held.len() as u64 * 4 * MIB + memory.memo_bytes;
+            let bytes = held.len() as u64 * 4 * MIB + memory.memo.most_bytes;
             assert!(bytes <= LIMIT && bytes > LIMIT / 8 * 7, "{} MiB", bytes / MIB);
-            assert_eq!(memory.unreserved(), LIMIT - bytes);
+            assert_eq!(memory.unreserved(), (LIMIT - bytes).max(4 * MIB));
             drop(held);
-            assert_eq!(memory.unreserved(), LIMIT - memory.memo_bytes);
+            assert_eq!(memory.unreserved(), LIMIT - memory.memo.most_bytes);
         }
     }
 
@@ -214,7 +245,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_huge_request_waits_for_others_to_drain_but_not_for_ever() {
+    async fn a_huge_request_of_no_job_waits_for_others_to_drain_but_not_for_ever() {
         let (memory, start) = (Memory::new(LIMIT), Instant::now());
         let mut others = fill(&memory.buffers, large(0), 8 * MIB);
         let draining = async {
@@ -231,7 +262,57 @@ mod tests {
         let more = memory.buffers.reserve_share(large(1), 500 * MIB);
         assert!(timeout(Duration::from_secs(1), more).await.is_ok());
         drop(held);
-        assert!(memory.admit(LIMIT).is_ok() && memory.admit(LIMIT + 1).is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_job_waits_for_slow_work_however_long_that_takes() {
+        let memory = Memory::new(LIMIT);
+        let inputs = memory.inputs.reserve_share(of_job(2), 400 * MIB).await.unwrap();
+        let pass = memory.buffers.reserve_share(of_job(2), 400 * MIB).await.unwrap();
+        let (hour, start) = (Duration::from_hours(1), Instant::now());
+        let summary = memory.summary_inputs(0, false);
+        let asking = summary.reserve_share(of_job(1), 700 * MIB).map(|it| (it, start.elapsed()));
+        let ((granted, waited), ()) =
+            tokio::join!(asking, sleep(hour).map(|()| drop((inputs, pass))));
+        assert!(granted.is_ok() && waited == hour);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_job_is_refused_if_its_pieces_fit_only_one_by_one() {
+        let (memory, job) = (Memory::new(LIMIT), of_job(1));
+        let _inputs = memory.inputs.reserve_share(job, 400 * MIB).await.unwrap();
+        let _summary = memory.summary_inputs(0, false).reserve_share(job, 400 * MIB).await.unwrap();
+        assert!(memory.buffers.reserve_share(job, 224 * MIB).await.is_ok());
+        let refusal = memory.buffers.reserve_share(job, 400 * MIB).await.err().unwrap();
+        assert!(Memory::is_refusal(&refusal) && !refusal.is_retryable());
+        assert!(refusal.message.contains("needs 1200 MiB at once"), "{refusal}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn of_two_jobs_in_each_others_way_the_younger_gives_way_and_may_try_again() {
+        let memory = Memory::new(LIMIT);
+        let work = async |job, first: &MemoryUse| {
+            let _held = first.reserve_share(of_job(job), 400 * MIB).await?;
+            sleep(Duration::from_millis(job)).await;
+            memory
+                .buffers
+                .reserve_share(Share { user: job, ..of_job(job) }, 400 * MIB)
+                .await
+                .map(drop)
+        };
+        let (older, younger) = tokio::join!(work(1, &memory.rows), work(2, &memory.inputs));
+        assert!(older.is_ok() && younger.unwrap_err().is_retryable());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn what_is_only_kept_gives_way_to_a_reservation() {
+        let memory = Memory::new(LIMIT);
+        [&memory.memo, &memory.stretches].iter().for_each(|it| it.note(it.bytes()));
+        let _inputs = memory.inputs.reserve_share(of_job(1), 600 * MIB).await.unwrap();
+        assert!(memory.overdrawn().now_or_never().is_none());
+        let _pass = memory.buffers.reserve_share(of_job(1), 300 * MIB).await.unwrap();
+        assert!(memory.overdrawn().now_or_never().is_some());
+        assert_eq!([memory.memo.bytes(), memory.stretches.bytes()], [124 * MIB, 4 * MIB]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -14,6 +14,7 @@ mod row_heads;
 mod rows;
 mod settings;
 mod tiles;
+mod turns;
 
 use std::{
     ops::Deref,
@@ -29,7 +30,7 @@ use halocline_store::{Store, Totals};
 pub use health::Lag;
 pub use line::Line;
 pub use locks::{KeyLock, KeyLocks};
-pub use memory::{DEPTHS, Memory, MemoryUse};
+pub use memory::{DEPTHS, KeptRoom, Memory, MemoryUse};
 pub use peers::Peers;
 pub use row_heads::{RowHead, RowHeads};
 pub use rows::{Row, WrittenRow};
@@ -84,10 +85,11 @@ impl LocalNode {
         store: Store,
         totals: Totals,
     ) -> Self {
+        let memory = Memory::new(settings.memory_bytes);
         Self(Arc::new(Services {
             peers: Peers::new(platform.network.clone(), catalog.clone()),
-            memory: Memory::new(settings.memory_bytes),
-            stretches: Cache::new(settings.memory_bytes),
+            stretches: Cache::new(memory.stretches.clone()),
+            memory,
             lent_tiles: LentTiles::new(settings.memory_bytes),
             row_heads: RowHeads::default(),
             were_disks_fast: Arc::default(),

@@ -58,7 +58,7 @@ impl LocalNode {
         feed: impl FnOnce(Row) -> F,
     ) -> Result<(WrittenRow, Signatures, T)> {
         let bytes = folder.memory_bytes() + Draft::memory_bytes();
-        let memory = self.memory.rows.reserve_share(account.share, bytes).await;
+        let memory = self.memory.rows.reserve_share(account.share, bytes).await?;
         let ((dtype, tiling), folder, writer) = (folder.form(), folder.into(), AtomicWaker::new());
         let form = Form { dtype, tiling, rim: None };
         let (local, shared) = (self.clone(), shared.into());

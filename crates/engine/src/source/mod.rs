@@ -19,7 +19,7 @@ mod supply;
 use std::{pin::pin, sync::Arc};
 
 use halocline_core::{Digest, Peer, Result, ShardId, ensure};
-use halocline_platform::Account;
+use halocline_platform::{Access, Account};
 use halocline_store::{Contents, Entry, Manifest, Store};
 use tokio::time::timeout;
 
@@ -46,8 +46,8 @@ pub struct Source {
     peers: Vec<Peer>,
     /// Whether this node should have it, so that anything missing here raises the alarm.
     is_held: bool,
-    /// See [`Store::brick_of_many`].
-    bricks_in_turn: u64,
+    /// How this node's copy is opened.
+    access: Access,
     /// The nodes that read the same tiles. Without them, it does not use the supply.
     voters: Option<Voters>,
     /// None unless it may be a member of a stripe.
@@ -61,7 +61,16 @@ impl Source {
         let peers = nodes.iter().filter(|&node| node != local.me()).cloned().collect();
         let (local, account) = (local.clone(), account.clone());
         let (voters, rebuilder) = (None, None);
-        Self { local, shard, peers, is_held: false, bricks_in_turn: 0, voters, rebuilder, account }
+        Self {
+            local,
+            shard,
+            peers,
+            is_held: false,
+            access: Access::Read,
+            voters,
+            rebuilder,
+            account,
+        }
     }
 
     /// A member of a stripe, all of whose bytes are to come from the other places.
@@ -84,9 +93,9 @@ impl Source {
         self.peers.is_empty() && self.rebuilder.is_none()
     }
 
-    /// Says that its bricks are among this many that the node will read in turn.
-    pub fn among(self, bricks_in_turn: u64) -> Self {
-        Self { bricks_in_turn, ..self }
+    /// Says how this node's copy is to be opened.
+    pub fn opened_for(self, access: Access) -> Self {
+        Self { access, ..self }
     }
 
     /// Says which nodes are about to read the same tiles as this one.

@@ -18,6 +18,7 @@ use futures::{FutureExt, future::BoxFuture};
 use halocline_core::{Packing, Region, Result, copy_cells};
 use halocline_kernels::tile;
 use halocline_pass::TileSource;
+use halocline_platform::Access;
 use halocline_store::{Brick, Buffer, Contents, Entry, Extents, Packer};
 
 pub use self::sequence::Sequence;
@@ -35,7 +36,7 @@ pub struct OpenBrick {
     contents: Contents,
     /// This node's copy.
     own: Option<Brick>,
-    /// Where its tiles are, if it has voters. Their requests use this too.
+    /// Where its tiles are, if they come through a window. Its voters' requests use this too.
     extents: Option<Arc<Extents>>,
     /// Whether it was out of the page cache, and so may be worth sharing.
     is_cold: bool,
@@ -68,13 +69,13 @@ enum Awaited {
 impl OpenBrick {
     /// Opens this node's copy. It blocks.
     pub(super) fn on_disk(source: Source, entry: Entry) -> Result<Self> {
-        let Source { local, shard, bricks_in_turn, voters, account, .. } = &source;
-        let own = local.store.brick_of_many(*shard, entry, *bricks_in_turn, account)?;
-        let extents = voters.as_ref().map(|voters| {
-            let extents = Arc::new(own.extents());
-            voters.supply.note_open((*shard, entry), &extents);
-            extents
-        });
+        let Source { local, shard, access, voters, account, .. } = &source;
+        let own = local.store.open_brick(*shard, entry, *access, account)?;
+        let extents =
+            (voters.is_some() || *access == Access::Uncached).then(|| own.extents().into());
+        if let (Some(voters), Some(extents)) = (voters, &extents) {
+            voters.supply.note_open((*shard, entry), extents);
+        }
         let is_cold = voters.as_ref().is_some_and(Voters::may_share)
             && (local.settings.sharing == Sharing::Always || !own.seems_cached());
         let brick = Self::elsewhere(source, entry, own.contents().clone());
@@ -106,9 +107,8 @@ impl OpenBrick {
 
     /// Has it read with these voters, even if this node has a copy. Call it before any tile is read.
     pub fn read_with(&mut self, voters: Voters) {
-        if let Some(own) = self.own.as_ref().filter(|_| self.extents.is_none()) {
-            let extents = self.extents.insert(own.extents().into());
-            voters.supply.note_open((self.source.shard, self.entry), extents);
+        if let Some(extents) = self.own_extents() {
+            voters.supply.note_open((self.source.shard, self.entry), &extents);
         }
         self.source.voters = Some(voters);
     }
@@ -244,7 +244,7 @@ impl TileSource for OpenBrick {
         Poll::Ready(Ok(()))
     }
 
-    /// Nothing is asked for until the first tile is awaited, by when the caller has reserved the memory.
+    /// Nothing is asked for until it is polled, by when the caller has reserved the memory.
     fn read_ahead(&mut self, positions: &mut dyn Iterator<Item = Vec<u64>>) {
         if self.pinned.is_some() {
             return;
@@ -270,8 +270,9 @@ impl TileSource for OpenBrick {
         if let Awaited::Alone(fetching) = &mut self.awaited {
             self.awaited = Awaited::Fetched(ready!(fetching.poll_unpin(context))?);
         }
-        if let Some(window) = self.window.as_mut().filter(|_| self.has_begun) {
-            window.fill();
+        // Nothing else reads ahead of a pass that bypasses the page cache.
+        if self.has_begun || self.source.access == Access::Uncached {
+            self.begin();
         }
         while let Awaited::InWindow(number) = self.awaited
             && self.poll_window(number, context).is_pending()

@@ -45,6 +45,8 @@ pub struct Spec {
     /// The arrays that it reads on its own grid, and those that it gathers from.
     pub reads: BTreeMap<Stored, StageId>,
     pub tables: BTreeMap<Stored, Kept>,
+    /// The size of one copy of all the shards that it takes cells from.
+    pub stored_bytes: u64,
     pub base: Option<Base>,
     /// The most that it decodes of any of its `reads`. Tiles may reach far past a thin selection.
     pub decoded_bytes: u64,

@@ -65,6 +65,15 @@ pub struct Worker {
     opinions: Arc<Opinions>,
 }
 
+/// Drops what is only kept, whenever reservations need its memory.
+async fn give_way(local: LocalNode, memo: Arc<AnswerMemo>) {
+    loop {
+        local.memory.overdrawn().await;
+        memo.shrink();
+        local.stretches.shrink();
+    }
+}
+
 impl Worker {
     pub fn new(
         local: LocalNode,
@@ -72,10 +81,10 @@ impl Worker {
         replicator: Replicator,
         outside: Arc<dyn Outside>,
     ) -> Self {
+        let memo = Arc::new(AnswerMemo::within(local.memory.memo.clone()));
+        tokio::spawn(give_way(local.clone(), memo.clone()));
         let services = Services {
-            memo: Arc::new(
-                AnswerMemo::new(local.memory.memo_bytes).shown_on(local.memory.memo_gauge()),
-            ),
+            memo,
             key_locks: Arc::default(),
             local: local.clone(),
             reader,

@@ -8,7 +8,7 @@ use std::{fs, io, ops::Range, os::fd::AsRawFd, path::PathBuf, ptr::null_mut, syn
 use nix::libc;
 
 use super::workers::Threads;
-use crate::{File, Priority, Stat};
+use crate::{File, Stat};
 
 pub(super) struct Cached {
     pub file: fs::File,
@@ -57,7 +57,7 @@ impl File for Cached {
             Ok(())
         };
         // It is only a hint, so a failure does not matter.
-        self.workers.read_ahead(self.disk, Priority::Large, Box::new(move || drop(load())));
+        self.workers.read_ahead(self.disk, Box::new(move || drop(load())));
         true
     }
 
@@ -71,10 +71,6 @@ impl File for Cached {
             Some(length),
             rustix::fs::Advice::WillNeed,
         );
-    }
-
-    fn expect_only(&self, bytes: Range<u64>) {
-        self.prefetch(bytes);
     }
 
     fn seems_cached(&self) -> bool {

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use super::{cached::Cached, stream::Stream, workers::Threads};
+use super::{cached::Cached, uncached::Uncached, workers::Threads};
 use crate::{Access, Disk, File, Space, Stat};
 
 /// A folder that no other node is using.
@@ -110,13 +110,7 @@ impl Disk for Folder {
             }),
             Access::Write => Arc::new(open()?),
             Access::Direct | Access::DirectRead => Arc::new(direct(open()?)?),
-            Access::Stream(priority) => Arc::new(Stream::new(
-                open()?,
-                direct(open()?)?,
-                self.workers.clone(),
-                self.number,
-                priority,
-            )),
+            Access::Uncached => Arc::new(Uncached(direct(open()?)?)),
         })
     }
 

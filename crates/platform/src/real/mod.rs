@@ -8,7 +8,7 @@ mod folders;
 mod machine;
 mod memory;
 pub(crate) mod pieces;
-mod stream;
+mod uncached;
 mod windows;
 mod workers;
 

@@ -13,7 +13,7 @@ use std::{
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use super::{fair::FairQueue, pieces::Lanes, windows::Windows};
-use crate::{DiskMeter, Priority, PriorityWindow, Share, Task, Workers};
+use crate::{DiskMeter, PriorityWindow, Share, Task, Workers};
 
 const IDLE: Duration = Duration::from_secs(10);
 
@@ -86,15 +86,15 @@ impl Threads {
         self.windows.get().expect("a platform has a folder")
     }
 
-    /// Queues a read of bytes that a job will soon need.
-    pub fn read_ahead(&self, disk: usize, priority: Priority, read: Task) {
+    /// Queues a read of bytes that large work will soon need.
+    pub fn read_ahead(&self, disk: usize, read: Task) {
         let meter = self.meter.at(disk);
         // Its bytes are counted when the reader takes them.
         let timed = move || {
             let _call = meter.call(0);
             read();
         };
-        self.spawn_at_disk(disk, &self.disks[disk].ahead, IO_SHARE.with(priority), Box::new(timed));
+        self.spawn_at_disk(disk, &self.disks[disk].ahead, IO_SHARE, Box::new(timed));
     }
 
     /// Starts a small job's disk task at once. Any other queues in `pool`, and gives way to windows.
@@ -109,18 +109,6 @@ impl Threads {
         let lanes = self.disks[disk].lanes[usize::from(is_medium)].clone();
         let pool = if is_medium { &self.disks[disk].medium } else { pool };
         pool.spawn(share, Box::new(move || windows.run_disk_task(share.priority, &lanes, task)));
-    }
-
-    /// Lets another task have the core while a computing one waits.
-    pub fn lend_core<T>(&self, wait: impl FnOnce() -> T) -> T {
-        let is_small = thread::current().name() == Some(self.small.name);
-        let pool = if is_small { &self.small } else { &self.compute };
-        let mut state = pool.state.lock();
-        state.lent += 1;
-        pool.summon(&mut state);
-        let result = MutexGuard::unlocked(&mut state, wait);
-        state.lent -= 1;
-        result
     }
 }
 
@@ -187,14 +175,11 @@ struct Pool {
 struct State {
     queue: FairQueue<Task>,
     threads: usize,
-    /// The tasks that have begun, and those of them that have let another take their place.
-    running: usize,
-    lent: usize,
 }
 
 impl Pool {
     fn new(name: &'static str, most: usize, niceness: Option<i32>) -> Arc<Self> {
-        let state = Mutex::new(State { queue: FairQueue::new(), threads: 0, running: 0, lent: 0 });
+        let state = Mutex::new(State { queue: FairQueue::new(), threads: 0 });
         let pool = Arc::new(Self { name, most, niceness, state, wake: Condvar::new() });
         pool.grow(&mut pool.state.lock()).expect("a node cannot start without its first threads");
         pool
@@ -203,17 +188,10 @@ impl Pool {
     fn spawn(self: &Arc<Self>, share: Share, task: Task) {
         let mut state = self.state.lock();
         state.queue.push(share, task);
-        self.summon(&mut state);
-    }
-
-    /// Wakes or starts a thread, if there is room for another task.
-    fn summon(self: &Arc<Self>, state: &mut State) {
-        let places = self.most + state.lent;
-        if state.running >= places || self.wake.notify_one() || state.threads >= places {
-            return;
+        if !self.wake.notify_one() && state.threads < self.most {
+            // If it fails, the threads that there are will come to the task.
+            self.grow(&mut state).ok();
         }
-        // If it fails, the threads that there are will come to the task.
-        self.grow(state).ok();
     }
 
     fn grow(self: &Arc<Self>, state: &mut State) -> io::Result<()> {
@@ -231,16 +209,12 @@ impl Pool {
         let mut state = self.state.lock();
         let mut expired = false;
         loop {
-            if state.running < self.most + state.lent
-                && let Some((share, task)) = state.queue.pop()
-            {
-                state.running += 1;
+            if let Some((share, task)) = state.queue.pop() {
                 let time = MutexGuard::unlocked(&mut state, || {
                     let start = Instant::now();
                     task();
                     start.elapsed()
                 });
-                state.running -= 1;
                 state.queue.charge(share, time);
                 expired = false;
             } else if expired && (state.threads > 1 || Arc::strong_count(self) == 1) {
@@ -258,15 +232,7 @@ mod tests {
     use std::sync::mpsc;
 
     use super::*;
-
-    #[tokio::test]
-    async fn a_task_that_waits_for_the_disk_does_not_hold_the_only_core() {
-        let threads = Arc::new(Threads::new(1, 1));
-        let (workers, (sender, receiver)) = (threads.clone() as Arc<dyn Workers>, mpsc::channel());
-        let waiting = workers.compute(IO_SHARE, move || threads.lend_core(|| receiver.recv()));
-        workers.compute(IO_SHARE, move || sender.send(7)).await.unwrap();
-        assert_eq!(waiting.await, Ok(7));
-    }
+    use crate::Priority;
 
     #[test]
     fn the_catalog_does_not_wait_for_others_calls_to_the_disk() {

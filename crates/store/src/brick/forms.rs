@@ -1,8 +1,7 @@
 //! Knowing a brick's very bytes. The same cells have other stored forms, and about one flipped bit
 //! in 400 makes one of those. A copy is none the worse for that, but parity covers only one form.
 
-use halocline_core::{Digest, Result, error};
-use halocline_kernels::tile;
+use halocline_core::{Digest, Result};
 
 use super::Brick;
 use crate::{Buffer, parity::StoredForm};
@@ -26,25 +25,12 @@ impl Brick {
         }
     }
 
-    /// Reads the tile at this position, and checks both its cells and its bytes.
-    pub fn check_tile(&mut self, position: &[u64], cells: &mut Buffer) -> Result<()> {
-        let recorded = self.recorded_hash(position)?;
-        let (_, encoded) = self.read_tile(position, cells)?;
-        if recorded.is_none_or(|hash| hash == tile::hash(encoded)) {
-            return Ok(());
-        }
-        // Either the record or the tile has changed.
-        self.report_damage(0);
-        self.report_damage(self.extent(position).file);
-        Err(error!(Corrupt, "a tile failed its checksum"))
-    }
-
     /// Records that it is damaged, since its stripe's parity covers other bytes.
     pub fn report_misfit(&self) {
         self.report_damage(0);
     }
 
-    fn recorded_hash(&mut self, position: &[u64]) -> Result<Option<Digest>> {
+    pub(super) fn recorded_hash(&mut self, position: &[u64]) -> Result<Option<Digest>> {
         let number = self.contents().number(position);
         Ok(Some(self.stored_hashes()?[number]).filter(|&hash| hash != Digest::default()))
     }

@@ -103,6 +103,6 @@ impl Listing {
 pub fn read_range(file: &dyn File, range: Range<u64>, account: &Account) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; (range.end - range.start) as usize];
     account.add(Counter::BytesRead, bytes.len() as u64);
-    file.expect_only(range.clone());
+    file.prefetch(range.clone());
     file.read_at(&mut bytes, range.start).map(|()| bytes)
 }

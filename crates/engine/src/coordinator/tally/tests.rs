@@ -450,7 +450,7 @@ fn a_job_is_invalid_only_once_three_nodes_have_found_it_so() {
 
 #[test]
 fn a_node_with_too_little_memory_has_not_miscalculated() {
-    let refusal = Memory::new(64 << 20).admit(1 << 40).unwrap_err();
+    let refusal = Memory::new(64 << 20).refusal(1 << 40);
     let mut tally = tally(Instant::now());
     for (id, error) in [(0, refusal), (1, error!(Invalid, "too large"))] {
         tally.hear(id, TaskState::Failed { error, unfinished: Vec::new() });

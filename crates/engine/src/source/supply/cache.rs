@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 
 use super::BrickName;
 use crate::{
-    local::Memory,
+    local::KeptRoom,
     wire::{GetStretch, Need, RunId, StretchName},
 };
 
@@ -53,9 +53,7 @@ impl Pinned {
 
 pub struct Cache {
     state: Mutex<State>,
-    /// The room that it has however much memory is reserved, and the most that it takes.
-    least_bytes: u64,
-    most_bytes: u64,
+    room: KeptRoom,
 }
 
 /// A stretch's shard, and the hash of the rest of its name.
@@ -85,14 +83,16 @@ fn key(StretchName { shard, entry, tiles }: &StretchName) -> Key {
 }
 
 impl Cache {
-    pub fn new(memory_bytes: u64) -> Self {
-        let [least_bytes, most_bytes] = [1, 3].map(|sixteenths| memory_bytes / 16 * sixteenths);
-        Self { state: Mutex::default(), least_bytes, most_bytes }
+    pub fn new(room: KeptRoom) -> Self {
+        Self { state: Mutex::default(), room }
     }
 
     /// Gives a caller its stretch, if that is here or on its way.
     pub fn find(&self, call: &GetStretch) -> Option<Tiles> {
-        self.state.lock().take(call)
+        let mut state = self.state.lock();
+        let tiles = state.take(call);
+        self.room.note(state.bytes);
+        tiles
     }
 
     /// As [`Self::find`], but it will `start` to get a stretch that is not, of about so many bytes.
@@ -100,17 +100,17 @@ impl Cache {
         &self,
         call: &GetStretch,
         bytes: u64,
-        memory: &Memory,
         start: impl FnOnce() -> BoxFuture<'static, Result<Vec<Bytes>>>,
     ) -> Tiles {
-        let room = self.room(memory);
         let mut state = self.state.lock();
-        state.take(call).unwrap_or_else(|| {
+        let tiles = state.take(call).unwrap_or_else(|| {
             let tiles = start().shared();
             state.insert(call, tiles.clone(), bytes + ENTRY_BYTES);
-            state.shrink_to(room);
             tiles
-        })
+        });
+        drop(state);
+        self.shrink();
+        tiles
     }
 
     /// Whether a stretch is here, or on its way.
@@ -118,24 +118,21 @@ impl Cache {
         self.state.lock().kept.contains_key(&key(stretch))
     }
 
-    /// Whether the stretches that cannot be pushed out take more than its room.
-    pub fn is_overfull(&self, memory: &Memory) -> bool {
-        let (room, mut state) = (self.room(memory), self.state.lock());
+    /// Pushes out what it has no room for, and says whether the rest still takes more than that.
+    pub fn shrink(&self) -> bool {
+        let (room, mut state) = (self.room.bytes(), self.state.lock());
         state.shrink_to(room);
+        self.room.note(state.bytes);
         state.bytes > room
     }
 
     /// Whether so much is waiting for this node's own passes that more would be pushed out unused.
-    pub fn is_far_ahead_of(&self, me: NodeId, run: RunId, memory: &Memory) -> bool {
-        let (room, state) = (self.room(memory), self.state.lock());
+    pub fn is_far_ahead_of(&self, me: NodeId, run: RunId) -> bool {
+        let (room, state) = (self.room.bytes(), self.state.lock());
         let is_mine =
             |kept: &&Kept| kept.takers.get(&(run, false)).is_some_and(|it| it.contains(&me));
         let bytes: u64 = state.kept.values().filter(is_mine).map(|kept| kept.bytes).sum();
         bytes as f64 >= MOST_AHEAD * room as f64
-    }
-
-    fn room(&self, memory: &Memory) -> u64 {
-        memory.unreserved().clamp(self.least_bytes, self.most_bytes)
     }
 
     /// For each stretch of a shard that some voters in step have yet to take, those voters. The
@@ -159,6 +156,7 @@ impl Cache {
             kept.is_unwanted().then_some(key)
         });
         Vec::from_iter(unwanted).iter().for_each(|key| state.remove(key));
+        self.room.note(state.bytes);
     }
 
     pub fn pin(&self, brick: BrickName, job: u64, tiles: &Arc<Pinned>) {
@@ -249,6 +247,7 @@ mod tests {
     use halocline_core::{JobId, StageId};
 
     use super::*;
+    use crate::local::Memory;
 
     fn call(job: u64, taker: u64, voters: [u64; 2], need: Need) -> GetStretch {
         let stage = |job| StageId { job: JobId(job), index: 0 };
@@ -273,7 +272,7 @@ mod tests {
             state.shrink_to(0);
             assert_eq!(state.bytes, 1);
 
-            let cache = Cache { state: state.into(), least_bytes: 0, most_bytes: 0 };
+            let cache = Cache { state: state.into(), room: Memory::new(0).stretches };
             match is_forgotten {
                 true => cache.forget(first.run, |_, _| true),
                 false => assert!(cache.find(&call(1, 2, [1, 2], Need::InStep)).is_some()),

@@ -180,7 +180,7 @@ impl Lockstep {
         loop {
             let laggards = changes.borrow_and_update().clone();
             let awaited = cache.awaited(call.run, shard);
-            let window = if cache.is_overfull(&local.memory) { NARROW_WINDOW } else { WINDOW };
+            let window = if cache.shrink() { NARROW_WINDOW } else { WINDOW };
             let is_behind = self.given.lock().is_holder_behind && call.taker == self.holder.id;
             if is_behind || laggards.contains(&call.taker) {
                 return false;

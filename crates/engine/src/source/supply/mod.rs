@@ -28,7 +28,7 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, future::RemoteHandle};
 use halocline_core::{Peer, Result, ShardId, ensure};
-use halocline_platform::Account;
+use halocline_platform::{Access, Account};
 use halocline_store::{Contents, Entry, Extents, Load};
 use parking_lot::Mutex;
 use tokio::sync::{self, MutexGuard, OnceCell};
@@ -44,6 +44,7 @@ pub use self::{
 use super::{Run, Source};
 use crate::{
     local::{LocalNode, Sharing},
+    timeouts,
     wire::{Errand, GetStretch, Named, Need, RunId, STRETCH_BYTES},
 };
 
@@ -61,8 +62,8 @@ pub struct Supply {
     run: RunId,
     /// The run's nodes, in the same order on each of them.
     nodes: Vec<Peer>,
-    /// See [`halocline_store::Store::brick_of_many`].
-    bricks_a_node: u64,
+    /// How its sources are opened.
+    access: Access,
     open: Mutex<OpenBricks>,
     thrift: Thrift,
     link: Link,
@@ -84,19 +85,14 @@ struct OpenBricks {
 }
 
 impl Supply {
-    /// For a run in which each node goes through about so many bricks and bytes.
-    pub fn new(
-        local: &LocalNode,
-        run: RunId,
-        nodes: &[Peer],
-        (bricks_a_node, bytes): (u64, u64),
-    ) -> Self {
+    /// For a run in which each node goes through about so many bytes.
+    pub fn new(local: &LocalNode, run: RunId, nodes: &[Peer], access: Access, bytes: u64) -> Self {
         let (workers, verdict) = (local.workers(), local.were_disks_fast.clone());
         Self {
             local: local.clone(),
             run,
             nodes: nodes.into(),
-            bricks_a_node,
+            access,
             open: Mutex::default(),
             thrift: Thrift::new(&local.platform.disk_meter, workers.cores(), verdict, bytes),
             link: Link::new(workers.cores()),
@@ -120,7 +116,7 @@ impl Supply {
         let is_bounded = call.need != Need::InStep || lockstep.is_some();
         ensure!(is_bounded, Unavailable, "this node does not hold that shard");
         let kept = self.local.stretches.find(&call);
-        let was_kept = kept.is_some();
+        let (was_kept, mut room) = (kept.is_some(), None);
         let tiles = if let Some(tiles) = kept {
             tiles
         } else if let Some(errand) = &call.errand {
@@ -131,10 +127,18 @@ impl Supply {
             if let Some(lockstep) = lockstep {
                 lockstep.admit(&self.local, &mut call).await;
             }
+            // The cache counts only what it keeps for others.
+            if call.need == Need::Plain && call.taker != self.local.me().id {
+                let bytes = extents.stretch(&call.stretch.tiles, account)?.memory_bytes();
+                room = Some(self.local.memory.replies.reserve_share(account.share, bytes).await?);
+            }
             self.read(&call, &extents, lockstep.map(Lockstep::pace), account)?
         };
         lockstep.inspect(|it| it.note_taken(&call, was_kept));
-        let tiles = tiles.await?;
+        let mut tiles = tiles.await?;
+        if let (Some(room), Some(last)) = (room, tiles.last_mut()) {
+            *last = room.for_at_most(timeouts::REPLY_SENDING).attach(last.clone());
+        }
         Ok(if call.need == Need::Notice { Vec::new() } else { tiles })
     }
 
@@ -148,8 +152,7 @@ impl Supply {
             let has_passed =
                 self.open.lock().of_passes.get(&brick).is_some_and(|it| it.strong_count() == 0);
             call.voters.retain(|&voter| voter != me || !has_passed);
-            let is_behind =
-                !has_passed && local.stretches.is_far_ahead_of(me, self.run, &local.memory);
+            let is_behind = !has_passed && local.stretches.is_far_ahead_of(me, self.run);
             ensure!(!is_behind, Unavailable, "this voter is too far behind");
         }
         Ok(())
@@ -170,7 +173,7 @@ impl Supply {
     ) -> Result<Tiles> {
         let (stretch, store) = (extents.stretch(&call.stretch.tiles, account)?, &self.local.store);
         let bytes = stretch.memory_bytes();
-        Ok(self.local.stretches.get(call, bytes, &self.local.memory, || match pace {
+        Ok(self.local.stretches.get(call, bytes, || match pace {
             None => store.read_stretch(stretch).boxed(),
             Some(pace) => {
                 let store = store.clone();
@@ -188,9 +191,7 @@ impl Supply {
         let fetching = async move { source.fetch(&Run { brick, dtype, part, tiles }, false).await };
         let fetching =
             fetching.map_ok(|sent| sent.into_iter().map(|it| it.cells.encoded).collect());
-        self.local
-            .stretches
-            .get(call, STRETCH_BYTES, &self.local.memory, || spawn(fetching).boxed())
+        self.local.stretches.get(call, STRETCH_BYTES, || spawn(fetching).boxed())
     }
 
     /// Lets other nodes' requests use a brick that a pass has open.
@@ -207,7 +208,7 @@ impl Supply {
         brick @ (shard, entry): BrickName,
         account: &Account,
     ) -> Result<Arc<Extents>> {
-        let (store, count, account) = (&self.local.store, self.bricks_a_node, account.clone());
+        let (store, access, account) = (&self.local.store, self.access, account.clone());
         ensure!(store.has(shard, entry), Unavailable, "a replica's copy is damaged or missing");
         let opening = {
             let OpenBricks { of_passes, of_peers, .. } = &mut *self.open.lock();
@@ -225,7 +226,7 @@ impl Supply {
         };
         let open = || {
             store.blocking(move |it| {
-                Ok(it.brick_of_many(shard, entry, count, &account)?.extents().into())
+                Ok(it.open_brick(shard, entry, access, &account)?.extents().into())
             })
         };
         opening.get_or_try_init(open).await.cloned()

@@ -26,7 +26,7 @@ const MOST_STRETCHES: usize = 24;
 const STRETCHES_IN_STEP: usize = 4;
 /// A large pass that reads alone joins stretches into reads of up to so many bytes, and has so many on
 /// their way. Each read wakes two threads, and costs the kernel little more than a short one.
-const LONE_READS: (u64, usize) = (2 << 20, 5);
+const LONE_READS: (u64, usize) = (3 << 20, 4);
 /// Work that has no voters asks for runs, of which so many of full length are on their way.
 const RUNS_AHEAD: usize = 2;
 /// If it is large, its runs are this many times shorter, so that they can be [throttled](halocline_platform::Throttle).

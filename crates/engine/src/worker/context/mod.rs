@@ -15,7 +15,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use halocline_core::{BrickId, Choice, Counter, Peer, Placement, Result, ensure};
-use halocline_platform::{Priority, Stopwatch};
+use halocline_platform::{Access, Priority, Stopwatch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -77,16 +77,19 @@ impl Context {
         let (nodes, stopwatch) = (placement.nodes().len(), Stopwatch::new(local.workers().cores()));
         let part = f64::from(local.catalog.copies()) / nodes.max(1) as f64;
         let bytes = (spec.bytes() as f64 * part) as u64;
+        // A stage may take only a little of each shard.
+        let stored_bytes = bytes.min((spec.stored_bytes as f64 * part) as u64);
+        let fits = stored_bytes < local.platform.host.memory_bytes() / 2;
+        let access = if fits { Access::Read } else { Access::Uncached };
         let bricks =
             (spec.layout.positions(&spec.stage.output).cells() as f64 * part).ceil() as u64;
         let priority = Priority::of_job(bytes, most_left);
-        let resources = Resources::new(local.clone(), id, spec, priority, &stopwatch);
+        let resources = Resources::new(local.clone(), id, spec, (priority, access), &stopwatch);
         let account = resources.output_account();
-        let sources = Sources::new(&local, &plan, placement.nodes(), spec, account);
+        let sources = Sources::new(&local, &plan, access, spec, account);
         Self {
             stripes: Stripes::new(&local, &spec.stripes, &placement),
-            supply: Supply::new(&local, id, placement.nodes(), (sources.bricks_a_node, bytes))
-                .into(),
+            supply: Supply::new(&local, id, placement.nodes(), access, bytes).into(),
             sources,
             routes: Routes::new(local.clone(), plan.layout().clone(), placement),
             restorer: Restorer::new(&local, account, spec.reuse),

@@ -4,7 +4,7 @@
 //! large job from queueing all its bricks for the node's memory ahead of a small one.
 
 use halocline_core::{BrickId, Counters, Result};
-use halocline_platform::{Account, Activity, Priority, Share, Stopwatch};
+use halocline_platform::{Access, Account, Activity, Priority, Share, Stopwatch};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::lineup::Lineup;
@@ -45,13 +45,15 @@ impl Resources {
         local: LocalNode,
         id: RunId,
         spec: &Spec,
-        priority: Priority,
+        (priority, access): (Priority, Access),
         timer: &Stopwatch,
     ) -> Self {
         let account =
             |priority| Account::new(Share { user: spec.user, job: id.stage.job.0, priority });
         let cores = local.workers().cores();
         let for_disks = TURNS_A_DISK * (local.workers().disks() - 1);
+        // Only the page cache is filled before a pass has its turn. Any other spends much of it at the disk.
+        let for_reads = if access == Access::Uncached { cores + 1 } else { 0 };
         // Keepers are waiting for each shard that this node holds, so none may queue for a turn.
         let holds = |plan: &&StripePlan| plan.holders().contains(&local.me().id);
         let lanes: usize = spec.stripes.iter().filter(holds).map(|plan| plan.lanes).sum();
@@ -59,7 +61,7 @@ impl Resources {
         Self {
             output_account: account(priority).timed(timer, Activity::Compute),
             exchange_account: account(priority.awaited()).timed(timer, Activity::Summarise),
-            output_turns: Semaphore::new(cores + 2 + lanes + for_disks),
+            output_turns: Semaphore::new(cores + 2 + lanes + for_disks + for_reads),
             borrowed_turns: Semaphore::new(cores + 2),
             followed_turns: Semaphore::new(cores),
             lineup: Lineup::default(),
@@ -126,9 +128,8 @@ impl Resources {
 
     /// Waits for room for what one of the output's bricks gets from other nodes.
     pub async fn reserve_inputs(&self, bytes: u64) -> Result<Reservation> {
-        self.local.memory.admit(bytes)?;
         let (all, share) = (&self.local.memory.inputs, self.output_account.share);
-        let room = self.inputs.reserve(bytes).await.and(all.reserve_share(share, bytes).await);
+        let room = self.inputs.reserve(bytes).await.and(all.reserve_share(share, bytes).await?);
         if bytes > self.inputs.bytes() {
             self.local.oversized.notify_one();
         }
@@ -137,17 +138,18 @@ impl Resources {
 
     /// The same for a summary with this many exchanges below it. Each depth is a use of its
     /// own, so a summary never holds memory that those which it waits for will need.
-    pub async fn reserve_summary(&self, depth: usize, bytes: u64, role: Role) -> Vec<Reservation> {
-        let (memory, share) = (&self.local.memory, self.output_account.share);
-        match role {
-            Role::Author => vec![
-                self.summary_inputs[depth].reserve(bytes).await,
-                memory.summary_inputs(depth, false).reserve_share(share, bytes).await,
-            ],
-            Role::Witness => {
-                vec![memory.summary_inputs(depth, true).reserve_share(share, bytes).await]
-            }
-        }
+    pub async fn reserve_summary(
+        &self,
+        depth: usize,
+        bytes: u64,
+        role: Role,
+    ) -> Result<Reservation> {
+        let own = match role {
+            Role::Author => self.summary_inputs[depth].reserve(bytes).await,
+            Role::Witness => Reservation::default(),
+        };
+        let all = self.local.memory.summary_inputs(depth, matches!(role, Role::Witness));
+        Ok(own.and(all.reserve_share(self.output_account.share, bytes).await?))
     }
 
     /// The most that this run's summaries of one depth can hold.

@@ -7,7 +7,7 @@ use std::{
 };
 
 use halocline_core::{BrickId, Digest, Layout, Peer, Result, ShardId, StageId, Stored, error};
-use halocline_platform::Account;
+use halocline_platform::{Access, Account};
 use halocline_store::{Entry, Manifest};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -64,21 +64,19 @@ pub struct Sources {
     account: Account,
     /// By array and shard, for the shards that this node stores or works on.
     manifests: Mutex<BTreeMap<(Stored, u32), Arc<LazyManifest>>>,
-    /// About how many bricks each node reads. The store uses it to decide what is worth caching.
-    pub bricks_a_node: u64,
+    /// They bypass the page cache if they would fill half the machine's memory, since it could not keep them.
+    pub access: Access,
 }
 
 impl Sources {
-    /// The sources of a stage that runs on these `nodes`.
+    /// The sources of a stage.
     pub fn new(
         local: &LocalNode,
         plan: &StagePlan,
-        nodes: &[Peer],
+        access: Access,
         spec: &Spec,
         account: &Account,
     ) -> Self {
-        let bricks = plan.layout().positions(&plan.stage().extent()).cells();
-        let bricks_a_node = bricks * u64::from(local.catalog.copies()) / nodes.len().max(1) as u64;
         Self {
             local: local.clone(),
             layout: plan.layout().clone(),
@@ -86,7 +84,7 @@ impl Sources {
             striped: spec.striped.clone(),
             account: account.clone(),
             manifests: Mutex::default(),
-            bricks_a_node,
+            access,
         }
     }
 
@@ -157,7 +155,7 @@ impl Sources {
         let source = Source::new(&self.local, manifest.shard, &lenders, account);
         source
             .held(lenders.is_empty())
-            .among(self.bricks_a_node)
+            .opened_for(self.access)
             .striped(self.is_striped(manifest.shard.stage))
     }
 

@@ -6,10 +6,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::Arc,
 };
 
 use futures::{
@@ -19,6 +16,8 @@ use futures::{
 use halocline_core::{Result, error, panics};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
+
+use crate::local::KeptRoom;
 
 const FAILURE_BYTES: u64 = 1024;
 
@@ -67,8 +66,9 @@ impl<V> Slot<V> {
 struct Table<K, V> {
     values: BTreeMap<K, Slot<V>>,
     shelves: BTreeMap<u32, Shelf<K>>,
-    /// The bytes on all shelves.
-    gauge: Arc<AtomicU64>,
+    capacity: u64,
+    /// Its part of the node's memory, which may be less than that.
+    room: Option<KeptRoom>,
 }
 
 struct Shelf<K> {
@@ -79,20 +79,25 @@ struct Shelf<K> {
 
 pub struct Memo<K, V> {
     table: Arc<Mutex<Table<K, V>>>,
-    capacity: u64,
 }
 
 impl<K: Ord + Clone + Send + 'static, V: Weigh + Clone + Send + Sync + 'static> Memo<K, V> {
     pub fn new(capacity: u64) -> Self {
         let table =
-            Table { values: BTreeMap::new(), shelves: BTreeMap::new(), gauge: Arc::default() };
-        Self { table: Arc::new(Mutex::new(table)), capacity }
+            Table { values: BTreeMap::new(), shelves: BTreeMap::new(), capacity, room: None };
+        Self { table: Arc::new(Mutex::new(table)) }
     }
 
-    /// Has it note on this gauge how much it holds.
-    pub fn shown_on(self, gauge: Arc<AtomicU64>) -> Self {
-        self.table.lock().gauge = gauge;
-        self
+    /// One that has this part of the node's memory.
+    pub fn within(room: KeptRoom) -> Self {
+        let memo = Self::new(room.most_bytes);
+        memo.table.lock().room = Some(room);
+        memo
+    }
+
+    /// Forgets what it no longer has room for.
+    pub fn shrink(&self) {
+        self.table.lock().make_room(0);
     }
 
     /// The key's value, and how many have asked for it. If `make` is needed it runs until `stop`
@@ -112,8 +117,7 @@ impl<K: Ord + Clone + Send + 'static, V: Weigh + Clone + Send + Sync + 'static> 
             return (value, slot.readers);
         }
         let stopped = || error!(Unavailable, "the job has stopped on this node");
-        let (shared, capacity, stop, made_key) =
-            (self.table.clone(), self.capacity, stop.clone(), key.clone());
+        let (shared, stop, made_key) = (self.table.clone(), stop.clone(), key.clone());
         let abandoned = CancellationToken::new();
         let wanted = (until == Until::Unwanted).then(|| abandoned.clone().drop_guard());
         let task = tokio::spawn(async move {
@@ -125,7 +129,7 @@ impl<K: Ord + Clone + Send + 'static, V: Weigh + Clone + Send + Sync + 'static> 
             if abandoned.is_cancelled() {
                 table.clear_if_abandoned(&made_key);
             } else {
-                table.settle(made_key, shelf, &made, capacity);
+                table.settle(made_key, shelf, &made);
             }
             made
         });
@@ -148,7 +152,8 @@ impl<K: Ord + Clone + Send + 'static, V: Weigh + Clone + Send + Sync + 'static> 
 
     /// Forgets the finished values that are not wanted.
     pub fn retain(&self, wanted: impl Fn(&K) -> bool) {
-        let Table { values, shelves, gauge } = &mut *self.table.lock();
+        let mut table = self.table.lock();
+        let Table { values, shelves, .. } = &mut *table;
         for shelf in shelves.values_mut() {
             for (key, _) in shelf.keys.iter().filter(|(key, _)| !wanted(key)) {
                 values.remove(key);
@@ -156,7 +161,7 @@ impl<K: Ord + Clone + Send + 'static, V: Weigh + Clone + Send + Sync + 'static> 
             shelf.keys.retain(|(key, _)| wanted(key));
             shelf.bytes = shelf.keys.iter().map(|(_, bytes)| bytes).sum();
         }
-        gauge.store(shelves.values().map(|shelf| shelf.bytes).sum(), Relaxed);
+        table.make_room(0);
     }
 }
 
@@ -168,7 +173,7 @@ impl<K: Ord, V: Weigh + Clone + Send + Sync + 'static> Table<K, V> {
         }
     }
 
-    fn settle(&mut self, key: K, shelf: u32, made: &Result<V>, capacity: u64) {
+    fn settle(&mut self, key: K, shelf: u32, made: &Result<V>) {
         let (kept, bytes) = match made {
             Ok(value) => (Ok(value.remnant().unwrap_or_else(|| value.clone())), value.bytes()),
             Err(cause) if cause.is_retryable() => return drop(self.values.remove(&key)),
@@ -178,17 +183,24 @@ impl<K: Ord, V: Weigh + Clone + Send + Sync + 'static> Table<K, V> {
             slot.value = Value::Kept(ready(kept).boxed().shared());
         }
         // Room is made first, so that a value larger than all of it is still kept for a while.
-        while self.shelves.values().map(|shelf| shelf.bytes).sum::<u64>() + bytes > capacity
-            && let Some(fullest) = self.shelves.values_mut().max_by_key(|shelf| shelf.bytes)
-            && let Some((oldest, bytes)) = fullest.keys.pop_front()
-        {
-            fullest.bytes -= bytes;
-            self.values.remove(&oldest);
-        }
+        self.make_room(bytes);
         let shelf = self.shelves.entry(shelf).or_insert(Shelf { keys: VecDeque::new(), bytes: 0 });
         shelf.keys.push_back((key, bytes));
         shelf.bytes += bytes;
-        self.gauge.store(self.shelves.values().map(|shelf| shelf.bytes).sum(), Relaxed);
+    }
+
+    /// Makes room for so many bytes more, and counts them as kept.
+    fn make_room(&mut self, bytes: u64) {
+        let capacity = self.room.as_ref().map_or(self.capacity, KeptRoom::bytes);
+        let mut all = self.shelves.values().map(|shelf| shelf.bytes).sum::<u64>() + bytes;
+        while all > capacity
+            && let Some(fullest) = self.shelves.values_mut().max_by_key(|shelf| shelf.bytes)
+            && let Some((oldest, bytes)) = fullest.keys.pop_front()
+        {
+            (fullest.bytes, all) = (fullest.bytes - bytes, all - bytes);
+            self.values.remove(&oldest);
+        }
+        self.room.as_ref().inspect(|room| room.note(all));
     }
 }
 

@@ -247,7 +247,7 @@ impl Exchange {
         operator: usize,
         brick: BrickId,
         role: Role,
-    ) -> Vec<Reservation> {
+    ) -> Result<Reservation> {
         let bytes = self.input_bytes(brick, &self.plan.operator(operator).inputs).await;
         self.context.resources.reserve_summary(self.plan.depth(operator), bytes, role).await
     }

@@ -68,6 +68,8 @@ impl Overflow {
         let file = self.file.get_or_try_init(open).await?;
         let mut spilled = Vec::new();
         for (number, band) in boundary.bands.iter().enumerate() {
+            // It is packed, and then copied with its fingerprints.
+            let _room = local.memory.replies.reserve(2 * band.cells.len() as u64).await;
             let (boundary, compress) = (boundary.clone(), local.settings.compress);
             let packing = self.context.compute_for_exchange(move || {
                 let cells = boundary.bands[number].pack(dtype, compress);

@@ -262,7 +262,7 @@ impl BrickQueue {
         let holds_none = self.until(|state| state.queued.len() <= state.roomless.len());
         tokio::select! {
             biased;
-            room = budget.reserve_share(self.context.resources.output_account().share, bytes) => Some(room),
+            room = budget.reserve_share(self.context.resources.output_account().share, bytes) => room.ok(),
             () = holds_none.then(|()| sleep(timeouts::SLOW_READ)) => None,
         }
     }

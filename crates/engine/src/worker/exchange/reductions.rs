@@ -127,7 +127,7 @@ impl<'a> ReduceOperator<'a> {
     ) -> Result<Partial> {
         let (exchange, operator, portion) = (self.exchange, self.operator, tree.portion());
         let Exchange { context, plan, totals, .. } = &**exchange;
-        let room = exchange.reserve_summary(operator, brick, role).await;
+        let room = exchange.reserve_summary(operator, brick, role).await?;
         let cells = plan.cells_read(operator, brick)?;
         let halos = if portion.is_hash() { HaloFetch::Later } else { HaloFetch::Now };
         let inputs = exchange.summary_inputs(operator, brick, halos).await?;
@@ -192,7 +192,7 @@ impl<'a> ReduceOperator<'a> {
         if bytes > context.resources.summary_capacity(depth) {
             return None;
         }
-        let _room = context.resources.reserve_summary(depth, bytes, role).await;
+        let _room = context.resources.reserve_summary(depth, bytes, role).await.ok()?;
         let inputs =
             bricks.iter().map(|&brick| exchange.summary_inputs(operator, brick, HaloFetch::Now));
         let inputs = try_join_all(inputs).await.ok()?;

@@ -103,7 +103,7 @@ impl<'a> ScanOperator<'a> {
     ) -> Result<Partial> {
         let (exchange, operator) = (self.exchange, self.operator);
         let Exchange { context, plan, totals, .. } = &**exchange;
-        let room = exchange.reserve_summary(operator, brick, role).await;
+        let room = exchange.reserve_summary(operator, brick, role).await?;
         let cells = plan.cells_read(operator, brick)?;
         let rounds = seed.as_ref().map_or(0, |seed| seed.rounds);
         let mut inputs = exchange.summary_inputs(operator, brick, HaloFetch::Now).await?;

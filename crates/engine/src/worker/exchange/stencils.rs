@@ -248,7 +248,7 @@ impl<'a> StencilOperator<'a> {
         let mut bands = self.stencil.boundary(&reads, &plan.cells_read(self.operator, brick)?);
         let bytes = bands.iter().map(Region::cells).sum::<u64>() * self.dtype.size() as u64;
         if times == HaloTimes::All
-            && bytes * KEPT_BOUNDARIES > context.local.memory.memo_bytes
+            && bytes * KEPT_BOUNDARIES > context.local.memory.memo.most_bytes
             && let Some(number) = bands.iter().position(|band| band.contains(halo))
         {
             return Ok((BoundaryPart::Band(number), vec![bands.swap_remove(number)]));
@@ -330,8 +330,9 @@ impl<'a> StencilOperator<'a> {
             (times == HaloTimes::All).then(|| RimPasses::plan(exchange, input, brick, &boxes));
         let on_rims = on_rims.flatten();
         let bytes = exchange.input_bytes(brick, &[input]).await
-            + on_rims.as_ref().map_or(0, RimPasses::input_bytes);
-        let _room = context.resources.reserve_summary(plan.depth(operator), bytes, role).await;
+            + on_rims.as_ref().map_or(0, RimPasses::input_bytes)
+            + boxes.iter().map(Region::cells).sum::<u64>() * dtype.size() as u64;
+        let _room = context.resources.reserve_summary(plan.depth(operator), bytes, role).await?;
         let halos = if times == HaloTimes::All { HaloFetch::Now } else { HaloFetch::Later };
         let inputs = exchange.summary_inputs(operator, brick, halos).await?;
         let opened = Opened::for_summary(inputs, context).await?;

@@ -264,8 +264,7 @@ impl Tables {
         let (alone, replicas) = self.source(table, shard, account);
         let voters = self.context.takers(taker).map(|it| it.placed_alike(&replicas));
         let shared = alone.clone().shared_with(voters);
-        let source =
-            if held.is_some() { alone } else { shared.clone().among(sources.bricks_a_node) };
+        let source = if held.is_some() { alone } else { shared.clone().opened_for(sources.access) };
         if replicas.contains(local.me())
             && let Some(own) = self.open_here(&source, Named::Entry(entry)).await
         {

@@ -154,7 +154,7 @@ impl FormulaMaker {
         halos: HaloFetch,
     ) -> Result<(Work, Key, PendingTerm, Reservation)> {
         let Context { local, plan, resources, .. } = &*self.context;
-        let memory = self.reserve_folded_inputs(brick).await;
+        let memory = self.reserve_folded_inputs(brick).await?;
         let inputs = self.gather_inputs(brick, halos).await?;
         let (key, term) = (plan.brick_key(brick, inputs.output_key()), PendingTerm::of(&inputs));
         let opened = Opened::new(inputs, &self.context, resources.output_account()).await?;
@@ -176,12 +176,12 @@ impl FormulaMaker {
 
     /// Finds a brick's key, and what its carries add to the balance, without reading its cells.
     pub async fn identify(&self, brick: BrickId) -> Result<(Key, PendingTerm)> {
-        let _memory = self.reserve_folded_inputs(brick).await;
+        let _memory = self.reserve_folded_inputs(brick).await?;
         let inputs = self.gather_inputs(brick, HaloFetch::Later).await?;
         Ok((self.context.plan.brick_key(brick, inputs.output_key()), PendingTerm::of(&inputs)))
     }
 
-    async fn reserve_folded_inputs(&self, brick: BrickId) -> Reservation {
+    async fn reserve_folded_inputs(&self, brick: BrickId) -> Result<Reservation> {
         let bytes = self.exchange.input_bytes(brick, &[self.plan.root()]).await;
         let share = self.context.resources.output_account().share;
         self.context.local.memory.folded_inputs.reserve_share(share, bytes).await
