@@ -16,6 +16,7 @@ from history.recorder.wire import Wire
 
 _SETTINGS = ["--dead-after", "6s", "--threads", "1"]
 _AS_IF_LARGE = ["--sharing", "always", "--rims", "always"]
+_TURN_SECONDS = 0.15
 SCRUB_SECONDS = 20
 HALF_DEAD_KINDS = ("fail-disk", "read-only-disk", "stall-disk", "empty-disk", "close-port")
 """Faults in which a node's process runs on, and sends heartbeats. They need six nodes."""
@@ -119,6 +120,22 @@ class Cluster:
 
     def resume(self, nodes: list[int]) -> None:
         self._signal(nodes, signal.SIGCONT, lambda state: state not in ("T", None))
+
+    def throttle(self, speeds: dict[int, float], seconds: float) -> None:
+        """Lets each of some nodes run for only a part of the time, in turns too short for silence."""
+        pids = {node: self._manifest()["nodes"][node]["pid"] for node in speeds}
+        end = time.monotonic() + seconds
+        self.pause(list(speeds))
+        try:
+            while (start := time.monotonic()) < end:
+                for pid in pids.values():
+                    os.kill(pid, signal.SIGCONT)
+                for node in sorted(speeds, key=speeds.__getitem__):
+                    time.sleep(max(0, start + speeds[node] * _TURN_SECONDS - time.monotonic()))
+                    os.kill(pids[node], signal.SIGSTOP)
+                time.sleep(max(0, start + _TURN_SECONDS - time.monotonic()))
+        finally:
+            self.resume(list(speeds))
 
     def data(self, node: int) -> Path:
         return Path(self._manifest()["nodes"][node]["dir"])

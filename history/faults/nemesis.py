@@ -17,8 +17,8 @@ MOVES = ("add", "drain", "undrain", "remove-dead")
 """Changes of membership. All but the last are no fault, so one or two nodes fail meanwhile."""
 SLOW_KINDS = ("erase-in-repair", "restart", "black-out")
 """A second disk lost in the repair of one; a rolling upgrade; and one beyond the fault model."""
-SILENT_KINDS = ("rot", "miscalculate")
-"""Faults in which a node goes on answering, with damaged files or with wrong arithmetic."""
+SILENT_KINDS = ("rot", "miscalculate", "lag")
+"""Faults in which a node goes on answering: with damaged files, with wrong arithmetic, or slowly."""
 EVERY_KIND = (*KINDS, *MOVES, *SLOW_KINDS, *SILENT_KINDS, *HALF_DEAD_KINDS)
 """The tests run each of these."""
 
@@ -26,6 +26,7 @@ _TARGETS = ("leader", "coordinator", "any")
 _OUTAGES = (0.0, 1.0, 4.0, 9.0)  # The longest outlasts --dead-after.
 _BLACK_OUT_SECONDS = 45  # Long enough for jobs to give up.
 _NOTICE_SECONDS = 40  # How long `status` may count a node that is half dead.
+_SPEED_CHANGES = 6
 _NAMING_SECONDS = 30  # How long a node miscalculates if no job catches it.
 
 
@@ -55,6 +56,8 @@ class Nemesis:
                 args |= self._rot(session, nodes)
             elif kind == "miscalculate":
                 args |= self._miscalculate(session, nodes)
+            elif kind == "lag":
+                args |= self._lag(session, nodes)
             elif kind in HALF_DEAD_KINDS:
                 args |= self._half_kill(session, kind, nodes[0])
             else:
@@ -122,6 +125,20 @@ class Nemesis:
 
         self._await_status(session, scrubbed)
         return {"files": files}
+
+    def _lag(self, session: Session, nodes: list[int]) -> Json:
+        """A third of the nodes are slow, each at its own speed, and which they are keeps changing.
+
+        Halfway through, the victims are killed or paused.
+        """
+        cluster, also = self._cluster, self._rng.choice(["kill", "pause"])
+        for turn in range(_SPEED_CHANGES):
+            slow = self._rng.sample(range(len(self._urls)), len(self._urls) // 3)
+            speeds = {node: self._rng.choice([0.02, 0.05, 0.2, 0.5]) for node in slow}
+            cluster.throttle(speeds, self._rng.uniform(1, 5))
+            if turn == _SPEED_CHANGES // 2:
+                self._strike(session, also, nodes)
+        return {"struck": also}
 
     def _miscalculate(self, session: Session, nodes: list[int]) -> Json:
         """The first node rounds wrongly until it is mended. Any second one fails meanwhile."""

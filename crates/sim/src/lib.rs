@@ -25,6 +25,7 @@ mod node;
 mod operator;
 mod plans;
 mod rot;
+mod speeds;
 mod steward;
 mod storage;
 mod workload;
@@ -43,13 +44,14 @@ pub use decoder::decode_stripes;
 use fastrand::Rng;
 use futures::{
     FutureExt,
-    future::{OptionFuture, join3, select},
+    future::{OptionFuture, join3, join4, select},
 };
 pub use miscalculation::{
     miscalculate, run_flawed, run_flawed_analyses, run_flawed_statistics, suspects,
 };
 pub use mixed::MIXED_SEEDS;
 use nemesis::Nemesis;
+pub use speeds::SPEED_SEEDS;
 pub use storage::{Mount, Storage, Tree};
 
 /// What a run came to. Two runs of one seed give the same.
@@ -110,7 +112,10 @@ fn run_with(seed: u64, draw: halocline_reference::draw::Drawer) -> Summary {
         let done = Cell::new(false);
         let work = workload::run(&client, rng.fork()).map(|()| done.set(true));
         let nemesis = Nemesis { client: &client, done: &done, flawed: None };
-        join3(work, nemesis.run(rng.fork()), operator::run(&client, rng.fork())).await;
+        let (faults, operating) = (nemesis.run(rng.fork()), operator::run(&client, rng.fork()));
+        let has_speeds = SPEED_SEEDS.contains(&(seed % 1_000_000_000));
+        let speeds = has_speeds.then(|| speeds::vary(&cluster, &done, rng.fork()));
+        join4(work, faults, operating, OptionFuture::from(speeds)).await;
         audit(&client).await;
     };
     let claims = OptionFuture::from(is_mixed.then(|| mixed::watch_claims(&client)));

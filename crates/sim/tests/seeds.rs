@@ -1,9 +1,9 @@
 //! A quick set of seeds. `halocline-sim run` runs more, and `halocline-sim replay` explains one.
 
 use halocline_sim::{
-    BACKUP_SEEDS, DISK_SEEDS, MIXED_SEEDS, SHARING_SEEDS, STRIPE_SEEDS, TWO_DISK_SEEDS, run,
-    run_analyses, run_flawed, run_flawed_analyses, run_flawed_statistics, run_programs,
-    run_statistics,
+    BACKUP_SEEDS, DISK_SEEDS, MIXED_SEEDS, SHARING_SEEDS, SPEED_SEEDS, STRIPE_SEEDS,
+    TWO_DISK_SEEDS, run, run_analyses, run_flawed, run_flawed_analyses, run_flawed_statistics,
+    run_programs, run_statistics,
 };
 
 #[test]
@@ -58,6 +58,14 @@ fn the_first_seeds_with_several_disks_keep_them_with_shared_reading_and_parity()
 #[test]
 fn the_first_seeds_with_two_disks_keep_them() {
     for seed in TWO_DISK_SEEDS.take(10).chain(TWO_DISK_SEEDS.take(3).map(|it| STRIPE_SEEDS + it)) {
+        println!("seed {seed}");
+        assert!(run(seed).commits > 0);
+    }
+}
+
+#[test]
+fn the_first_seeds_with_changing_speeds_keep_them() {
+    for seed in SPEED_SEEDS.take(6).chain(SPEED_SEEDS.take(3).map(|it| STRIPE_SEEDS + it)) {
         println!("seed {seed}");
         assert!(run(seed).commits > 0);
     }
