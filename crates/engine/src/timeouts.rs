@@ -51,6 +51,9 @@ pub fn earned_silence(elapsed: Duration) -> Duration {
 
 /// No node is slow for a wait that is only this much longer than its peers have.
 pub const HICCUP: Duration = millis(150);
+/// A node that is still at work is not late until it has fallen this far behind its peers.
+/// Sound nodes do so by less on any busy machine.
+pub const LEAST_LAG: Duration = worker_silence(0);
 /// How long a node avoids a slow peer, unless it hears the same again.
 pub const AVOIDANCE: Duration = seconds(2);
 /// A node earns the right to one hedge of a peer that is neither silent nor slow in each such period.

@@ -21,7 +21,7 @@ use super::{
     losses::Losses,
     observers::Observers,
     precedent::{self, Earlier},
-    protection::{Choice, Feed},
+    protection::{Choice, Feed, Survey},
     resume::resume,
     roll::Roll,
     shards,
@@ -86,6 +86,7 @@ pub struct JobDriver {
     stripes: Option<Vec<Stripe>>,
     /// The output's protection, which is chosen when its stage is first tried.
     choice: Option<Choice>,
+    survey: Survey,
     /// Where earlier work is. The job adds its own, for any later job to find.
     precedent: Precedent,
 }
@@ -108,6 +109,7 @@ impl JobDriver {
             failure: None,
             stripes: None,
             choice: None,
+            survey: Survey::default(),
             precedent: Precedent::default(),
         }
     }
@@ -258,9 +260,9 @@ impl JobDriver {
             self.resume_stripes(run, &mut setup).await;
         }
         if run.stage.index == self.last_stage() && self.choice.is_none() {
-            let Self { local, job, precedent, arrays, .. } = &*self;
-            let choice = Choice::of(local, &job.submission, precedent, &setup.spec, arrays).await;
-            self.choice = Some(choice);
+            let Self { local, job, precedent, arrays, survey, .. } = &*self;
+            let choice = Choice::of(local, &job.submission, precedent, &setup.spec, arrays, survey);
+            self.choice = Some(choice.await);
         }
         let stage = (&self.job.submission, run.stage.index);
         let (local, precedent) = (self.local.clone(), self.precedent.clone());
@@ -293,8 +295,10 @@ impl JobDriver {
         let patience =
             Patience { for_retries, for_silence, has_had_setback: self.budget.spent() > 0 };
         let may_resign = self.failure.is_none() && self.successors().next().is_some();
+        let link_rate = self.survey.link_rate();
         let Self { local, job, arrays, roll, budget, observers, costs, .. } = self;
-        let driver = StageDriver { local, job, arrays, budget, observers, costs, may_resign };
+        let driver =
+            StageDriver { local, job, arrays, budget, observers, costs, may_resign, link_rate };
         driver.run(run, setup, plans, roll, patience).await
     }
 
@@ -411,10 +415,14 @@ impl JobDriver {
         }
         // The leader cannot confirm its own losses, and nodes may be slow to rejoin a new one.
         let is_sure = !self.catalog().leads() && self.catalog().steady_for() >= timeouts::REJOIN;
-        if *prospect == Prospect::PartLost && is_sure {
+        if matches!(prospect, Prospect::PartLost | Prospect::Fatal) && is_sure {
             return None;
         }
         let may_resign = self.successors().next().is_some();
+        if *prospect == Prospect::Fatal {
+            // A successor goes on with the same stripes.
+            return Some(if may_resign { Remedy::Resign } else { Remedy::Repeat });
+        }
         if *prospect == Prospect::InputLost {
             return if self.catalog().leads() && may_resign {
                 Some(Remedy::Resign)

@@ -58,6 +58,8 @@ pub struct StageDriver<'a> {
     pub costs: &'a mut Costs,
     /// Whether another coordinator could take the job.
     pub may_resign: bool,
+    /// The bytes that a link carries in a second, if links have been timed.
+    pub link_rate: Option<u64>,
 }
 
 /// A stage that is running.
@@ -126,12 +128,15 @@ impl<'a> StageDriver<'a> {
         roll.forget_unless(|verdict| verdict == Verdict::Unreachable);
         // A node that has just joined or returned would be given a substitute for nothing.
         let catalog = &self.local.catalog;
-        if !spec.placement.nodes().iter().all(|peer| catalog.hears(peer.id)) {
+        if spec.placement.nodes().iter().any(|it| catalog.doubts(it.id) || !catalog.hears(it.id)) {
             drop(timeout(timeouts::HEDGE_SILENCE, catalog.fresh_members()).await);
         }
         let inputs = Vec::from_iter(spec.reads.keys().chain(spec.tables.keys()).copied());
         let losses = Losses::among(self.local, self.arrays, &inputs).await;
         let (members, suspects) = (self.local.catalog.members(), spec.policy.suspects.clone());
+        let source: u64 = plans.keys().map(|&shard| self.arrays.bytes_read(&spec, shard)).sum();
+        let link_rate = self.link_rate.filter(|&rate| rate > 0 && source > 0);
+        let loan_seconds = link_rate.map(|rate| source as f64 / plans.len() as f64 / rate as f64);
         let poll = |(node, manifests)| (node, Poll { manifests, ..Poll::default() });
         let mut polling = Polling {
             stamp: self.local.catalog.roster_stamp(),
@@ -147,6 +152,7 @@ impl<'a> StageDriver<'a> {
             roll_call: RollCall::default(),
             wants_first_reports: spec.only_moves_cells(),
         };
+        polling.tally.loan_seconds = loan_seconds;
         // An inherited stripe's keepers may have none of the source.
         let mut nodes = spec.placement.nodes().to_vec();
         let placed = BTreeSet::from_iter(nodes.iter().map(|peer| peer.id));
@@ -188,7 +194,7 @@ impl Polling<'_> {
         };
         let mut survey = next_survey();
         for peer in nodes {
-            self.tally.meet(peer, local.peers.is_silent(peer, self.max_silence));
+            self.tally.meet(peer, local.peers.is_down(peer, self.max_silence));
         }
         for group in FanOut::new(local.clone()).groups(nodes, self.max_silence) {
             self.assign(group, Duration::ZERO);

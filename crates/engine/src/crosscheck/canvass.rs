@@ -93,6 +93,10 @@ impl Canvass<'_> {
             let wanted = ballot.votes_wanted().saturating_sub(value.is_none().into());
             while agreed.is_none() && awaited.len() < wanted {
                 let is_spare = witnesses.is_empty();
+                // Work that has killed its witnesses must reach no other node until one has survived it.
+                if is_spare && value.is_none() {
+                    break;
+                }
                 let spare = || spares.get_or_insert_with(|| self.panel.spares().into_iter()).next();
                 let next = witnesses.pop_front().or_else(spare);
                 let second_try = || {

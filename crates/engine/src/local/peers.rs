@@ -341,6 +341,12 @@ impl Peers {
         is_silent
     }
 
+    /// The same, unless the only doubt is that it has ceased to lead, and the new leader hears it.
+    pub fn is_down(&self, peer: &Peer, long: Duration) -> bool {
+        self.is_silent(peer, long)
+            && (!self.catalog.hears(peer.id) || self.health.lock().is_silent_for(peer.id, long))
+    }
+
     /// Ends once the peer has been silent this long, and has had one more chance to answer.
     pub async fn silence(&self, peer: &Peer, long: Duration) {
         self.silence_on(Channel::Control, peer, long).await;

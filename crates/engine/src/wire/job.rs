@@ -295,6 +295,8 @@ pub struct ShardProgress {
     pub bricks_done: u64,
     /// Those of them that took a pass over their source.
     pub bricks_computed: u64,
+    /// The cells of the bricks that are done which were earlier work.
+    pub cells_reused: u64,
 }
 
 /// How hard a node has worked since a run began there.

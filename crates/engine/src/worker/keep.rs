@@ -170,15 +170,17 @@ impl Keeper<'_> {
     async fn take_up(&self, number: BrickId) -> Option<MadeRow> {
         let found = self.reuse.logbook.take_up::<(Digest, MadeRow)>(self.shard, number).await;
         let (_, made) = found.filter(|(stripe, _)| *stripe == self.stripe)?;
-        made.1.iter().for_each(|(_, member)| self.count(member.entry.key.brick));
+        made.1.iter().for_each(|(_, member)| self.count(member));
         Some(made)
     }
 
-    fn count(&self, brick: BrickId) {
-        let Context { plan, progress, work, .. } = self.context;
+    fn count(&self, made: &Made) {
+        let brick = made.entry.key.brick;
+        let Context { plan, progress, standings, work, .. } = self.context;
         progress.note_finished(plan.layout().shard_of(brick), brick, Phase::Done);
-        work.finish(brick);
+        work.finish(brick, &made.origin);
         progress.note_folded();
+        standings.note_made();
     }
 
     /// Links or revises an earlier row of the same lineage.
@@ -236,9 +238,10 @@ impl Keeper<'_> {
 
     /// Votes on a brick as an earlier row has it.
     fn unchanged(&self, member: &Member, term: PendingTerm) -> Made {
-        self.count(member.key.brick);
         let (balance, imprint) = (term.complete(&member.contents.total_hashes), member.imprint());
-        Made { balance, imprint, ..Made::new(member.entry(), Size::linked(0), Origin::Linked) }
+        let linked = Made::new(member.entry(), Size::linked(0), Origin::Linked);
+        self.count(&linked);
+        Made { balance, imprint, ..linked }
     }
 
     fn own(&self, shard: ShardId) -> Source {
@@ -259,7 +262,7 @@ impl Keeper<'_> {
         let fold = |row: Row, place: usize, brick| async move {
             let _lane = self.lanes[place].acquire().await;
             let made = self.maker.fold(brick, &row, place).await?;
-            self.count(brick);
+            self.count(&made);
             Result::<_>::Ok((place, made))
         };
         let feed = |row: Row| {

@@ -324,7 +324,7 @@ impl Run {
     /// Answers [`HasMade`](crate::wire::HasMade).
     pub async fn has_made(&self, brick: BrickId) -> bool {
         let Context { plan, progress, standings, .. } = &*self.context;
-        let is_made = || progress.made(brick, |_| true).is_some();
+        let is_made = || progress.has_made(brick);
         standings.lead(plan.layout().shard_of(brick), is_made).await
     }
 

@@ -44,7 +44,7 @@ pub async fn seal<'a>(
         match made {
             Ok(made) => {
                 context.progress.note_finished(shard.index, brick, Phase::Done);
-                context.work.finish(brick);
+                context.work.finish(brick, &made.origin);
                 manifest.0.insert(brick, made.entry);
                 add(&mut sealed, &made);
                 made.origin.add_to(&mut reuse, brick);

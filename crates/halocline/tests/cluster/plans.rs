@@ -326,20 +326,11 @@ pub async fn years_in_columns() -> (Lab, Array) {
     (Lab::start("--nodes 5 --brick-bytes 16KiB").await, daily([1900, 32, 30], [8, 4, 4]).0)
 }
 
-/// A plan that moved cells would do so in every run. A busy machine makes the scheduler relieve a
-/// node in some, whose cells are then borrowed, so such a run shows nothing.
 #[tokio::test]
 async fn a_climatology_stays_with_its_years() {
-    for _ in 0..6 {
-        let (lab, sea) = years_in_columns().await;
-        let output = Scene::new(&lab, "sea", sea, [].into()).await.check(&heat()).await.unwrap();
-        let counts = ["copy_bytes_sent", "stand_ins", "hedges"].map(|name| output.count(name));
-        if counts[0] == 0 {
-            return;
-        }
-        eprintln!("bytes sent, substitutes and hedges: {counts:?}");
-    }
-    panic!("every run sent cells");
+    let (lab, sea) = years_in_columns().await;
+    let scene = Scene::new(&lab, "sea", sea, [].into()).await;
+    assert_eq!(scene.check(&heat()).await.unwrap().count("copy_bytes_sent"), 0);
 }
 
 #[tokio::test]

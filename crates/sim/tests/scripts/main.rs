@@ -1,6 +1,7 @@
 //! Faults that chance would seldom time right. Each test checks that its fault fired.
 
 mod backups;
+mod containment;
 mod crashes;
 mod crowds;
 mod disks;

@@ -95,6 +95,57 @@ fn the_work_of_two_dead_nodes_moves_at_once() {
     });
 }
 
+#[test]
+fn a_node_that_has_just_ceased_to_lead_the_catalog_keeps_its_work() {
+    let cluster = cluster(0);
+    play(&cluster, async |client, source| {
+        let leader = voters(&cluster).await[0];
+        cluster.pause(leader, true);
+        cluster.sleep(2 * SECOND).await;
+        cluster.pause(leader, false);
+        cluster.sleep(3 * SECOND).await;
+        assert_ne!(voters(&cluster).await[0], leader);
+        for entry in [leader, (leader + 1) % NODES] {
+            client.entry.set(Some(entry));
+            let (_, job) = crate::derive(client, &source, &cumsum()).await;
+            assert_eq!(job.stats.counts["stand_ins"], 0);
+        }
+    });
+}
+
+#[test]
+fn a_brief_lag_moves_no_work_in_a_short_job() {
+    let cluster = cluster(0);
+    play(&cluster, async |client, _| {
+        let source = upload(client).await;
+        let victim = NODES - 1;
+        cluster.machines.iter().for_each(|it| it.set_disk_time(DISK_TIME / 8));
+        cluster.machines[victim].set_disk_time(DISK_TIME / 2);
+        let job = client.derive(&source, &cumsum(), "b").await.unwrap();
+        cluster.sleep(SECOND / 2).await;
+        cluster.machines[victim].set_disk_time(DISK_TIME / 8);
+        assert_eq!(committed(client, job).await.1.stats.counts["stand_ins"], 0);
+    });
+}
+
+#[test]
+fn a_rerun_waits_out_a_pause_that_costs_less_than_a_substitute() {
+    let cluster = cluster(0);
+    play(&cluster, async |client, _| {
+        client.always_reuse();
+        let source = upload(client).await;
+        crate::derive(client, &source, &cumsum()).await;
+        let mut spared = voters(&cluster).await;
+        let job = client.derive(&source, &cumsum(), "b").await.unwrap();
+        spared.push(coordinator(&cluster, &job));
+        let victim = (0..NODES).find(|it| !spared.contains(it)).unwrap();
+        cluster.pause(victim, true);
+        cluster.sleep(SECOND / 2).await;
+        cluster.pause(victim, false);
+        assert_eq!(committed(client, job).await.1.stats.counts["stand_ins"], 0);
+    });
+}
+
 /// Gives a sixth of the nodes speeds from 0.3 to 0.7, and the rest about the usual one. Their mean is 1.
 fn deal_speeds(cluster: &Cluster, rng: &mut Rng) {
     let usual = |_| 0.85 + 0.3 * rng.f64();

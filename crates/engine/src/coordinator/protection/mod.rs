@@ -7,6 +7,7 @@ use halocline_catalog::{Overwrite, Precedent, Submission};
 use halocline_core::{Protect, Region, Result, Stage, Stripe, ensure, error};
 
 use self::rule::Demand;
+pub use self::survey::Survey;
 use super::{arrays::Arrays, stripes::LEAST_NODES};
 use crate::{
     local::{LocalNode, Sharing, Striping},
@@ -37,15 +38,19 @@ impl Choice {
         precedent: &Precedent,
         spec: &Spec,
         arrays: &Arrays,
+        survey: &Survey,
     ) -> Self {
-        let given = async |why: &str| Self::Parity(why.into(), Feed::of(local, spec, arrays).await);
+        let given =
+            async |why: &str| Self::Parity(why.into(), Feed::of(local, spec, arrays, survey).await);
         match (job.protect, obstacle(local, job), local.settings.striping) {
             (Protect::Copies, ..) => Self::Copies("the job asked for them".into()),
             (_, Some(why), _) => Self::Copies(why),
             (Protect::Parity, ..) => given("the job asked for it").await,
             (.., Striping::Never) => Self::Copies("the job did not ask for parity".into()),
             (.., Striping::Always) => given("the node gives it to every output").await,
-            (.., Striping::WhenFaster) => Self::faster(local, job, precedent, spec, arrays).await,
+            (.., Striping::WhenFaster) => {
+                Self::faster(local, job, precedent, spec, arrays, survey).await
+            }
         }
     }
 
@@ -55,6 +60,7 @@ impl Choice {
         precedent: &Precedent,
         spec: &Spec,
         arrays: &Arrays,
+        survey: &Survey,
     ) -> Self {
         // A change of form would write again what a rerun could share.
         if job.reuse
@@ -80,7 +86,7 @@ impl Choice {
             let why = "an earlier run had it, and its work can be reused".into();
             return Self::Parity(why, Feed::Holders);
         }
-        match survey::rates(local, spec, arrays, demand.source).await {
+        match survey.rates(local, spec, arrays, demand.source).await {
             Some(rates) => demand.choose(rates),
             None => Self::Copies("the disks and links could not be measured".into()),
         }
@@ -108,12 +114,12 @@ impl Choice {
 
 impl Feed {
     /// The quicker one, for an output that gets parity in any case.
-    async fn of(local: &LocalNode, spec: &Spec, arrays: &Arrays) -> Self {
+    async fn of(local: &LocalNode, spec: &Spec, arrays: &Arrays, survey: &Survey) -> Self {
         let demand = Demand::of(spec, arrays);
         match local.settings.sharing {
             Sharing::Never => Self::OwnDisks,
             Sharing::WhenUseful if !demand.is_small() => {
-                let rates = survey::rates(local, spec, arrays, demand.source).await;
+                let rates = survey.rates(local, spec, arrays, demand.source).await;
                 rates.map_or(Self::Holders, |rates| demand.with_parity(rates).1)
             }
             Sharing::WhenUseful | Sharing::Always => Self::Holders,

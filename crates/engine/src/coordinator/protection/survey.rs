@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use halocline_core::{Peer, ShardId};
-use tokio::time::timeout;
+use tokio::{sync::OnceCell, time::timeout};
 
 use crate::{
     coordinator::arrays::Arrays,
@@ -21,8 +21,29 @@ const PARTS: u64 = 40;
 const LEAST_BYTES: u64 = 2 << 20;
 const MOST_BYTES: u64 = 48 << 20;
 
-/// The median rates, if enough tests give some. `source` is the bytes that each node is to read.
-pub async fn rates(local: &LocalNode, spec: &Spec, arrays: &Arrays, source: u64) -> Option<Rates> {
+/// What one job has found.
+#[derive(Default)]
+pub struct Survey(OnceCell<Option<Rates>>);
+
+impl Survey {
+    /// The median rates, if enough tests give some. `source` is the bytes that each node is to read.
+    pub async fn rates(
+        &self,
+        local: &LocalNode,
+        spec: &Spec,
+        arrays: &Arrays,
+        source: u64,
+    ) -> Option<Rates> {
+        *self.0.get_or_init(|| measure(local, spec, arrays, source)).await
+    }
+
+    /// The bytes that a link carries in a second, if the job has had cause to time them.
+    pub fn link_rate(&self) -> Option<u64> {
+        Some(self.0.get()?.as_ref()?.link)
+    }
+}
+
+async fn measure(local: &LocalNode, spec: &Spec, arrays: &Arrays, source: u64) -> Option<Rates> {
     let mut nodes = Vec::from_iter(spec.placement.nodes().iter().filter(|node| {
         local.catalog.hears(node.id) && !local.peers.is_silent(node, timeouts::HEDGE_SILENCE)
     }));

@@ -1,14 +1,14 @@
 //! Keeping a shard that kills its nodes from killing any others.
 //!
-//! A vote proves that a shard can be made. Until it has one, a substitute *follows* the replicas that
-//! are at work on it, and starts a brick only once one of those *leaders* has made it. A stripe's
-//! keepers vouch for its shards in their own way.
+//! A vote proves that a shard can be made. Until it has one, only its *pioneers* may be the first to
+//! make one of its bricks: its replicas, or in a new stripe its holder and keepers. Those that are at
+//! work on it are its *leaders*. Any other node *follows* them, and starts a brick only once one has made it.
 
 use halocline_catalog::Member;
 use halocline_core::{NodeId, Peer};
 
 use super::{Shard, Tally};
-use crate::{crosscheck::vote::QUORUM, wire::ShardTask};
+use crate::{coordinator::roll::member, crosscheck::vote::QUORUM, wire::ShardTask};
 
 /// A shard that has no source, and no node left, goes no further while this many nodes are down.
 /// All of them count, since an earlier attempt may have killed them.
@@ -27,9 +27,33 @@ impl Tally<'_> {
             || self.may_be_followed(shard) && self.is_led(shard)
             || !self.may_be_followed(shard)
                 && self.victims(shard) < QUORUM
-                && (shard.has_lost_stripe() && self.hopeful(shard).next().is_some()
-                    || self.is_only_slow(shard))
+                && self.is_only_slow(shard)
             || self.is_abandoned(shard) && self.hopeful(shard).next().is_none()
+    }
+
+    pub(super) fn is_pioneer(&self, shard: &Shard, node: NodeId) -> bool {
+        shard.stripe_nodes.contains(&node) || shard.is_replica(node) && !self.rests_on_stripe(shard)
+    }
+
+    /// Whether a shard's only pioneers are its holder and keepers. Its replicas take over from one that
+    /// has failed at it and lived, or has left the cluster.
+    pub(super) fn rests_on_stripe(&self, shard: &Shard) -> bool {
+        shard.has_new_stripe
+            && shard.stripe_nodes.iter().all(|&node| member(&self.members, node).is_some())
+            && shard.tasks.values().all(|task| task.failure.is_none())
+    }
+
+    /// The pioneers of a shard in a new stripe, if all are victims. Another attempt would have others.
+    pub(super) fn spent_pioneers(&self, is_victim: impl Fn(NodeId) -> bool) -> Option<&[NodeId]> {
+        let unproven =
+            self.open_shards().filter(|it| self.rests_on_stripe(it) && !self.is_harmless(it));
+        unproven.map(|it| &it.stripe_nodes[..]).find(|nodes| nodes.iter().all(|&it| is_victim(it)))
+    }
+
+    /// Whether a shard's followers could do without its keepers.
+    pub(super) fn is_led_by_writer(&self, shard: &Shard) -> bool {
+        let mut writers = self.hopeful(shard).filter(|node| !shard.tasks[node].folds());
+        self.is_harmless(shard) || writers.any(|node| self.is_pioneer(shard, node))
     }
 
     /// Whether a shard that has no source may go on without a leader.
@@ -39,9 +63,9 @@ impl Tally<'_> {
             && self.members.iter().filter(|it| self.is_down(it)).count() < MOST_VICTIMS
     }
 
-    /// Whether a node's task at a shard may not go ahead of the replicas'.
+    /// Whether a node's task at a shard may not go ahead of the pioneers'.
     pub(super) fn follows(&self, shard: &Shard, node: NodeId) -> bool {
-        !shard.is_replica(node)
+        !self.is_pioneer(shard, node)
             && self.may_be_followed(shard)
             && !self.is_harmless(shard)
             && !self.is_abandoned(shard)
@@ -68,13 +92,11 @@ impl Tally<'_> {
 
     fn may_be_followed(&self, shard: &Shard) -> bool {
         shard.plan.task.gives_vote()
-            && !shard.was_striped
-            && !shard.tasks.values().any(|task| task.folds())
     }
 
     fn leaders<'s>(&'s self, shard: &'s Shard) -> impl Iterator<Item = NodeId> {
         let working = self.live(shard).filter(|(_, task)| task.is_working());
-        working.map(|(node, _)| node).filter(|&node| shard.is_replica(node))
+        working.map(|(node, _)| node).filter(|&node| self.is_pioneer(shard, node))
     }
 
     /// Whether some node has come through a shard alive. An upload's moves on once a replica has
@@ -82,7 +104,6 @@ impl Tally<'_> {
     fn is_harmless(&self, shard: &Shard) -> bool {
         shard.ballot.voters().len() > 0
             || shard.tasks.keys().any(|&node| self.refusers.has_voted(node))
-            || self.has_keepers_outlived_holder(shard)
             || matches!(shard.plan.task, ShardTask::Gather(_))
                 && shard.tasks.values().any(|task| task.failure.is_some())
     }

@@ -50,6 +50,8 @@ pub enum Prospect {
     Mending,
     /// The work seems to kill its nodes.
     Deadly,
+    /// It has stopped all three nodes of a striped shard, and another attempt would go to others.
+    Fatal,
     /// Only lost nodes can have one of an upload's parts, so it does not matter how the others fare.
     PartLost,
     /// No node can give some of the cells that it reads.
@@ -187,6 +189,7 @@ impl Tally<'_> {
         if self.open.is_empty() {
             return Ok(());
         }
+        self.check_pioneers(|_| false)?;
         self.check_restarts(|_| false)?;
         self.open_shards().try_for_each(|shard| self.check_parts(shard))?;
         let Headway { patience, progressed, worked, hoped, .. } = self.headway;
@@ -203,6 +206,7 @@ impl Tally<'_> {
         if self.allows_retries() {
             return Ok(());
         }
+        self.check_pioneers(|node| self.roll.verdict(node).is_lost())?;
         self.check_restarts(|node| !self.answers(node))?;
         self.check_losses()?;
         let is_made_but_failing = |shard: &Shard| {
@@ -227,17 +231,27 @@ impl Tally<'_> {
     fn check_restarts(&self, has_stopped_again: impl Fn(NodeId) -> bool) -> Result<(), Halt> {
         let restarts = self.headway.restarts.iter();
         let victims = restarts.filter(|&(&node, &count)| count > 1 || has_stopped_again(node));
-        let victims = Vec::from_iter(victims.map(|(&node, _)| &*self.roll.peer(node).addr));
-        if victims.len() < QUORUM {
-            return Ok(());
+        match Vec::from_iter(victims.map(|(&node, _)| node)).get(..QUORUM) {
+            Some(victims) => Err(self.stuck_by_deaths(victims, Prospect::Deadly)),
+            None => Ok(()),
         }
+    }
+
+    fn check_pioneers(&self, is_down: impl Fn(NodeId) -> bool) -> Result<(), Halt> {
+        let is_victim = |node| self.headway.restarts.get(&node) > Some(&1) || is_down(node);
+        let victims = self.spent_pioneers(is_victim).filter(|_| self.losses.is_none());
+        victims.map_or(Ok(()), |victims| Err(self.stuck_by_deaths(victims, Prospect::Fatal)))
+    }
+
+    fn stuck_by_deaths(&self, victims: &[NodeId], prospect: Prospect) -> Halt {
+        let victims = Vec::from_iter(victims.iter().map(|&node| &*self.roll.peer(node).addr));
         let error = error!(
             Unavailable,
             "nodes keep stopping while they work on this job ({}); \
              see whether they ran out of memory",
-            victims[..QUORUM].join(", ")
+            victims.join(", ")
         );
-        Err(self.stuck(error, Prospect::Deadly))
+        self.stuck(error, prospect)
     }
 
     /// Fails if each replica of an upload's shard has been lost for a while, or lacks the same part.

@@ -63,7 +63,11 @@ impl Tally<'_> {
             };
             let is_folding =
                 shard.tasks.get(&keeper).is_some_and(|it| it.is_working() && it.folds());
-            is_folding && !shard.keepers_may_reuse && self.answers(keeper) && has_votes()
+            is_folding
+                && !shard.keepers_may_reuse
+                && self.answers(keeper)
+                && has_votes()
+                && self.is_led_by_writer(shard)
         })
     }
 }

@@ -109,6 +109,9 @@ struct Shard {
     keepers_may_reuse: bool,
     /// Whether it was to be in a stripe.
     was_striped: bool,
+    /// Its holder and keepers as they were planned, and whether they are to make it from scratch.
+    stripe_nodes: Vec<NodeId>,
+    has_new_stripe: bool,
     /// Its cells, once a node has counted them.
     cells: Option<u64>,
 }
@@ -153,6 +156,8 @@ pub struct Tally<'a> {
     absences: Absences,
     headway: Headway,
     pub speeds: Speeds,
+    /// The seconds that an idle link takes over the average shard's source, if links have been timed.
+    pub loan_seconds: Option<f64>,
     backlogs: Backlogs,
     started: Instant,
     now: Instant,
@@ -194,6 +199,7 @@ impl<'a> Tally<'a> {
             absences: Absences::default(),
             headway: Headway::new(patience, now),
             speeds: Speeds::new(now),
+            loan_seconds: None,
             backlogs: Backlogs::default(),
             started: now,
             now,
@@ -206,6 +212,9 @@ impl<'a> Tally<'a> {
             let ballot = Ballot::new(copies.min(QUORUM));
             let keepers_may_reuse = plan.stripe.iter().any(|it| it.descent != Descent::New)
                 || keepers.iter().any(|keeper| plan.kept_on.contains(keeper));
+            let holder = voters.first().map(|it| it.id).filter(|_| plan.stripe.is_some());
+            let stripe_nodes = holder.into_iter().chain(keepers.iter().copied()).collect();
+            let has_new_stripe = plan.stripe.iter().any(|it| it.descent == Descent::New);
             plan.stripe.take_if(|it| it.descent == Descent::Remnant);
             let was_striped = plan.stripe.is_some();
             let decision = Decision::Pending;
@@ -218,6 +227,8 @@ impl<'a> Tally<'a> {
                 quickest,
                 keepers_may_reuse,
                 was_striped,
+                stripe_nodes,
+                has_new_stripe,
                 cells: None,
             };
             tally.shards.insert(index, shard);

@@ -10,7 +10,7 @@ use tracing::Level;
 
 use super::{
     Shard, Tally, Task,
-    forecast::{POOR_BORROWER, Work},
+    forecast::{POOR_BORROWER, UsualTask, Work},
     staffing::Want,
 };
 use crate::{
@@ -25,11 +25,22 @@ const POOR_ARCHIVER: f64 = 0.2;
 const LENDING_IN_STRIPES: f64 = 0.75;
 /// The first guess of the links counts on so many tasks a node, however few a stage has.
 const LEAST_TASKS: f64 = 12.0;
+/// The most that a substitute in a rerun is charged, as a multiple of a replica's work. Reuse is not free.
+const DEAREST_SUBSTITUTE: f64 = 32.0;
 /// How often the forecast is logged at first, and for how many of the latest nodes.
 const LOG_PERIOD: Duration = Duration::from_millis(500);
 const LOGGED_NODES: usize = 8;
 
 impl Shard {
+    /// How many times as much a node must compute as the voters, if it has no earlier work.
+    fn dearness(&self) -> f64 {
+        let voters = self.plan.voters.iter().filter_map(|voter| self.tasks.get(&voter.id));
+        let (done, reused) = voters.fold((1, 0), |(done, reused), Task { progress, .. }| {
+            (done + progress.cells_done, reused + progress.cells_reused)
+        });
+        (done as f64 / done.saturating_sub(reused) as f64).min(DEAREST_SUBSTITUTE)
+    }
+
     /// Whether a node's task is part of a stripe.
     fn ties(&self, node: NodeId) -> bool {
         self.plan.stripe.is_some() || self.tasks[&node].folds()
@@ -48,8 +59,9 @@ impl Tally<'_> {
         let rates = self.speeds.rates(self.now).filter(|(node, _)| self.answers(*node));
         let age = (self.now - self.started).as_secs_f64();
         let tasks_a_node = (self.copies * self.shards.len()) as f64 / self.shards_of.len() as f64;
-        let cells = (self.usual_cells, self.usual_cells * tasks_a_node.max(LEAST_TASKS));
-        self.forecast = self.forecast.next(age, cells, rates, tasks);
+        let (tasks_a_node, loan_seconds) = (tasks_a_node.max(LEAST_TASKS), self.loan_seconds);
+        let usual = UsualTask { cells: self.usual_cells, tasks_a_node, loan_seconds };
+        self.forecast = self.forecast.next(age, usual, rates, tasks);
     }
 
     pub(super) fn log_forecast(&mut self) {
@@ -93,7 +105,8 @@ impl Tally<'_> {
     }
 
     fn borrowed_work(&self, shard: &Shard, loan: &Loan) -> Work {
-        self.work_from(shard, loan.values().next().map_or(&[], |it| &it.lenders))
+        let work = self.work_from(shard, loan.values().next().map_or(&[], |it| &it.lenders));
+        Work { density: work.density * shard.dearness(), ..work }
     }
 
     pub(super) fn work_from(&self, shard: &Shard, lenders: &[Peer]) -> Work {

@@ -193,8 +193,11 @@ impl Tally<'_> {
         match want {
             Want::Heir => self.unasked_heirs(shard).collect(),
             Want::Maker if !self.may_be_made_anywhere(shard) => {
-                let earlier = self.takers(shard).filter(|it| shard.plan.kept_on.contains(&it.id));
-                sources.filter(|it| !self.has_other_place(shard, it.id)).chain(earlier).collect()
+                let is_free = |it: &&Peer| {
+                    shard.plan.kept_on.contains(&it.id) || !self.has_other_place(shard, it.id)
+                };
+                let all = sources.chain(self.takers(shard));
+                all.filter(|it| self.is_pioneer(shard, it.id)).filter(is_free).collect()
             }
             Want::Maker | Want::Holder => sources.chain(self.takers(shard)).collect(),
         }

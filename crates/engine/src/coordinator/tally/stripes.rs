@@ -14,7 +14,7 @@ use crate::{
 };
 
 impl Shard {
-    pub(super) fn has_lost_stripe(&self) -> bool {
+    fn has_lost_stripe(&self) -> bool {
         self.was_striped && self.plan.stripe.is_none()
     }
 
@@ -72,13 +72,6 @@ impl Tally<'_> {
 
     pub(super) fn hopeful_writers(&self, shard: &Shard) -> usize {
         self.hopeful(shard).filter(|node| !shard.tasks[node].folds()).count()
-    }
-
-    /// If so, it was not the shard's cells that killed its holder.
-    pub(super) fn has_keepers_outlived_holder(&self, shard: &Shard) -> bool {
-        let Some(plan) = &shard.plan.stripe else { return false };
-        let lost = shard.tasks.keys().filter(|&&node| self.roll.verdict(node).is_lost());
-        lost.count() == 1 && plan.keepers().iter().all(|&keeper| self.keeps_well(shard, keeper))
     }
 
     /// Whether a node has, or may get, another place in a shard's stripe.

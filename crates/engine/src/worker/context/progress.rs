@@ -266,6 +266,12 @@ impl RunProgress {
         None
     }
 
+    /// Whether this node has come through a brick, for a copy or for parity.
+    pub fn has_made(&self, brick: BrickId) -> bool {
+        self.made.lock().contains_key(&brick)
+            || self.finished.lock().contains(&(brick, Phase::Done))
+    }
+
     pub fn note_made(&self, brick: BrickId, made: Made) {
         let earlier = self.made.lock().insert(brick, made);
         assert!(earlier.is_none(), "a run makes each brick once");

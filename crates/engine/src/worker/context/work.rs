@@ -15,6 +15,7 @@ use halocline_core::BrickId;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::Origin;
 use crate::{wire::ShardProgress, worker::plan::StagePlan};
 
 pub struct WorkMeter {
@@ -39,6 +40,7 @@ struct Try {
     /// The cells of those bricks.
     cells_done: u64,
     bricks_computed: u64,
+    cells_reused: u64,
     /// The cells that have been made of each brick that has been begun.
     begun: BTreeMap<BrickId, Arc<AtomicU64>>,
 }
@@ -85,9 +87,14 @@ impl WorkMeter {
         this.map(|it| it.begun.entry(brick).or_default().clone()).unwrap_or_default()
     }
 
-    pub fn finish(&self, brick: BrickId) {
+    pub fn finish(&self, brick: BrickId, origin: &Origin) {
         let (shard, cells) = (self.plan.layout().shard_of(brick), self.cells(brick));
         if let Some(this) = self.state.lock().tries.get_mut(&shard) {
+            this.cells_reused += match origin {
+                Origin::New => 0,
+                Origin::Redone(stale) => cells.saturating_sub(stale.cells()),
+                Origin::Linked => cells,
+            };
             this.bricks_computed += u64::from(this.begun.remove(&brick).is_some());
             (this.bricks_done, this.cells_done) = (this.bricks_done + 1, this.cells_done + cells);
         }
@@ -116,6 +123,7 @@ impl State {
             shard.cells_done = shard.cells_done.max(this.cells_done + begun * 3 / 4);
             shard.bricks_done = shard.bricks_done.max(this.bricks_done);
             shard.bricks_computed = shard.bricks_computed.max(this.bricks_computed);
+            shard.cells_reused = shard.cells_reused.max(this.cells_reused);
         }
         self
     }

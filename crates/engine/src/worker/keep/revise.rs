@@ -232,7 +232,7 @@ impl Keeper<'_> {
                     return Ok((place, self.unchanged(member, term)));
                 };
                 let made = self.maker.refold(key.brick, stale, row, place).await?;
-                self.count(key.brick);
+                self.count(&made);
                 Ok((place, made))
             });
         }

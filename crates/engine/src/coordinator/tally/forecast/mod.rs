@@ -26,9 +26,12 @@ const LEAST_GAIN: f64 = 0.03;
 const SLACK: f64 = timeouts::HICCUP.as_secs_f64();
 /// Nothing moves before this part of the stage has passed, so that a short stall moves nothing.
 const EARLIEST: f64 = 0.25;
-/// A link is taken to carry a usual node's source in this many times the stage. Borrowed cells come
+/// Unless links have been timed, one is taken to carry a usual node's source in this many times the stage. Borrowed cells come
 /// in lumps, so a borrower has a say in that only once it has had the time for a task, or has made half.
 const FIRST_GUESS_OF_LINK: f64 = 6.0;
+/// A link that has been timed takes this many times longer again while its node's cores are full. Borrowers
+/// also wait for their leaders and their turns, so what they show is believed only down to half of that rate.
+const BUSY_LINK: f64 = 2.0;
 /// A substitute keeps its task unless its pace is under this. The node that it stands in for comes
 /// back to the shard anyway, and slow links would hold up a further substitute too.
 pub const POOR_BORROWER: f64 = 0.6;
@@ -38,6 +41,15 @@ const FIXED_COST: f64 = 0.2;
 const READING: f64 = 0.6;
 /// What it costs the cores to send or to receive a source, as a multiple of computing from it.
 const SENDING: f64 = 2.5;
+
+/// The average task, at the start of a stage.
+#[derive(Clone, Copy)]
+pub struct UsualTask {
+    pub cells: f64,
+    pub tasks_a_node: f64,
+    /// How long its source takes to cross an idle link, if links have been timed.
+    pub loan_seconds: Option<f64>,
+}
 
 /// One task, or some of it.
 #[derive(Clone, Debug, Default)]
@@ -99,12 +111,11 @@ pub struct Forecast {
 }
 
 impl Forecast {
-    /// The forecast that follows this one, for a stage of this age. At the start a task had `task_cells` on average, and a
-    /// node had `node_cells`. Each task comes with whether it is counted on.
+    /// The forecast that follows this one, for a stage of this age. Each task comes with whether it is counted on.
     pub fn next(
         &self,
         age: f64,
-        (task_cells, node_cells): (f64, f64),
+        usual: UsualTask,
         rates: impl Iterator<Item = (NodeId, Rates)>,
         tasks: impl Iterator<Item = (NodeId, Work, bool)>,
     ) -> Self {
@@ -139,19 +150,29 @@ impl Forecast {
         }
         forecast.usual_length =
             if self.is_ending() { self.usual_length } else { forecast.length() };
-        forecast.usual_borrowing = forecast.link_rate(task_cells, node_cells);
+        forecast.usual_borrowing = forecast.link_rate(usual);
         forecast
     }
 
     /// The median borrower's rate. Busy cores slow a link, and one poor borrower says little of others.
-    fn link_rate(&self, task_cells: f64, node_cells: f64) -> f64 {
-        let seconds = FIRST_GUESS_OF_LINK * self.usual_length * task_cells / node_cells;
+    fn link_rate(
+        &self,
+        UsualTask { cells: task_cells, tasks_a_node, loan_seconds }: UsualTask,
+    ) -> f64 {
+        let seconds =
+            loan_seconds.unwrap_or(FIRST_GUESS_OF_LINK * self.usual_length / tasks_a_node);
         let links = self.nodes.values().map(|it| it.rates.borrowed);
         let measured = links.filter(|it| it.seconds >= seconds || it.work >= task_cells / 2.0);
         let guess = task_cells / seconds.max(f64::EPSILON);
-        let busy_guess = guess / (1.0 + self.on_cores / 2.0);
+        let (guess, busy_guess, least) = match loan_seconds {
+            None => (guess, guess / (1.0 + self.on_cores / 2.0), 0.0),
+            Some(_) => {
+                let busy_guess = guess / (1.0 + BUSY_LINK * self.on_cores);
+                (guess / (1.0 + self.on_cores / 2.0), busy_guess, busy_guess / 2.0)
+            }
+        };
         let rate = median(measured.filter_map(|it| it.rate()).chain([busy_guess])).unwrap_or(guess);
-        if self.is_ending() { rate.max(guess) } else { rate }
+        rate.max(if self.is_ending() { guess } else { least })
     }
 
     /// Whether most nodes have finished their own tasks, so that a move costs nothing.
@@ -269,19 +290,31 @@ impl Forecast {
     }
 
     /// Each move slows three other nodes, so only the *tail* is relieved: the nodes whose own work
-    /// makes them twice as late as the last quarter begins. Where forecasts scatter, that asks for more.
+    /// makes them twice as late as the last quarter begins. Where forecasts have scattered, that asks
+    /// for more, unless a node's lag alone puts it there.
     pub fn is_late(&self, node: NodeId) -> bool {
-        let end = self.end(node);
+        let (end, Node { own, to_do, to_borrow, .. }) = (self.end(node), self.node(node));
         let is_in_tail = |end| {
             end > self.usual_end + 2.0 * self.scatter && self.is_later_than(TOLERANCE, node, end)
         };
-        let is_poor_borrower =
-            || self.node(node).to_borrow > 0.0 && self.is_under(POOR_BORROWER, node);
+        let is_poor_borrower = || to_borrow > 0.0 && self.is_under(POOR_BORROWER, node);
+        let is_forecast_late = end > self.usual_end + self.scatter
+            && is_in_tail(self.own_end(node))
+            || is_poor_borrower() && is_in_tail(end);
+        let least_lag = timeouts::LEAST_LAG.as_secs_f64().max(self.latency / 2.0);
+        let sure_lag = (TOLERANCE * self.length()).max(2.0 * (self.sound_end - self.usual_end));
         self.age >= EARLIEST * self.length()
             && self.is_later_than(TOLERANCE, node, end)
             && (self.has_stopped(node)
-                || end > self.usual_end + self.scatter && is_in_tail(self.own_end(node))
-                || is_poor_borrower() && is_in_tail(end))
+                || is_forecast_late && self.lag(own.max(to_do), to_borrow) > least_lag
+                || self.lag(own.min(to_do), 0.0) > least_lag.max(sure_lag))
+    }
+
+    /// How long after the median node some backlogs would end, even at the usual pace. A pace is only
+    /// a guess at the future, and this has happened already.
+    fn lag(&self, to_do: f64, to_borrow: f64) -> f64 {
+        let left = time(to_do, self.making()).max(time(to_borrow, self.usual_borrowing));
+        self.age + left - self.usual_length
     }
 
     /// Whether a node will hold the stage up for longer than dissolving its stripes would. It holds

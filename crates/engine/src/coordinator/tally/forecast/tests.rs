@@ -21,7 +21,8 @@ fn at(pace: f64) -> Rates {
 fn of(age: f64, node: impl Fn(u64) -> (Rates, Work)) -> Forecast {
     let rates = (0..12).map(|id| (NodeId(id), node(id).0));
     let tasks = (0..12).map(|id| (NodeId(id), node(id).1, true));
-    Forecast::default().next(age, (TASK, 12.0 * TASK), rates, tasks)
+    let usual = UsualTask { cells: TASK, tasks_a_node: 12.0, loan_seconds: None };
+    Forecast::default().next(age, usual, rates, tasks)
 }
 
 /// All but node 0 have had the usual pace, and have been seen to borrow a task in so many seconds.
