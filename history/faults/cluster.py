@@ -122,7 +122,7 @@ class Cluster:
         self._signal(nodes, signal.SIGCONT, lambda state: state not in ("T", None))
 
     def throttle(self, speeds: dict[int, float], seconds: float) -> None:
-        """Lets each of some nodes run for only a part of the time, in turns too short for silence."""
+        """Lets some nodes run for only a part of the time, in turns too short for silence."""
         pids = {node: self._manifest()["nodes"][node]["pid"] for node in speeds}
         end = time.monotonic() + seconds
         self.pause(list(speeds))

@@ -18,7 +18,7 @@ MOVES = ("add", "drain", "undrain", "remove-dead")
 SLOW_KINDS = ("erase-in-repair", "restart", "black-out")
 """A second disk lost in the repair of one; a rolling upgrade; and one beyond the fault model."""
 SILENT_KINDS = ("rot", "miscalculate", "lag")
-"""Faults in which a node goes on answering: with damaged files, with wrong arithmetic, or slowly."""
+"""Faults in which a node goes on answering: with damaged files, wrong arithmetic, or slowly."""
 EVERY_KIND = (*KINDS, *MOVES, *SLOW_KINDS, *SILENT_KINDS, *HALF_DEAD_KINDS)
 """The tests run each of these."""
 
