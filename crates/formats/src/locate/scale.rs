@@ -1,5 +1,7 @@
 //! What a label means on a coordinate of numbers, which may stand for dates or durations.
 
+use std::cell::OnceCell;
+
 use halocline_core::{Coord, DType, Error, Label, Result, ensure, error};
 
 use super::{
@@ -18,6 +20,8 @@ pub struct Scale<'a> {
     dtype: DType,
     /// Its dates, or why it has none.
     timeline: Result<Timeline>,
+    /// If its times are rounded on their way to a user, those in order, each with its place and rounding.
+    rounded: OnceCell<Vec<(i128, usize, f64)>>,
 }
 
 impl<'a> Scale<'a> {
@@ -27,7 +31,7 @@ impl<'a> Scale<'a> {
         } else {
             Number::all(dtype, bytes)
         };
-        Ok(Self { values, coord, dtype, timeline: Timeline::read(coord) })
+        Ok(Self { values, coord, dtype, timeline: Timeline::read(coord), rounded: OnceCell::new() })
     }
 
     /// Refuses dates on a time axis that gives none, where `1991` could pass for a number. If one
@@ -62,7 +66,7 @@ impl<'a> Scale<'a> {
         }
         let elapsed = cf::text(&self.coord.attrs, "units").and_then(TimeUnits::elapsed);
         if let (Some(units), Some(length)) = (elapsed, cf::duration(&typed)) {
-            let first = self.settle(units, length, self.dtype.is_float());
+            let first = self.settle(units, length);
             return Ok(Bound::Time { units, first, last: first });
         }
         ensure!(
@@ -109,7 +113,7 @@ impl<'a> Scale<'a> {
         if first < last {
             return Ok(Bound::Time { units, first, last });
         }
-        let first = self.settle(units, first, self.dtype.is_float() || !timeline.is_datetime64());
+        let first = self.settle(units, first);
         Ok(Bound::Time { units, first, last: first })
     }
 
@@ -127,15 +131,34 @@ impl<'a> Scale<'a> {
 
     /// The time in the coordinate that an instant stands for. Where times are rounded on their
     /// way to a user, that is the one that is shown so, or else the nearest within the rounding.
-    fn settle(&self, units: TimeUnits, instant: i128, are_rounded: bool) -> i128 {
-        let close = self.values.iter().filter(|_| are_rounded).filter_map(|value| {
-            let own = value.instant(units)?;
-            let precision =
-                if self.dtype.is_float() { units.precision(value.float()) } else { 0.0 };
-            (own.abs_diff(instant) as f64 <= MICROSECOND + precision).then_some(own)
-        });
+    fn settle(&self, units: TimeUnits, instant: i128) -> i128 {
+        let times = self.rounded.get_or_init(|| self.rounded_times(units));
+        let is_within = |roundings: f64| {
+            move |&&(own, _, rounding): &&(i128, usize, f64)| {
+                own.abs_diff(instant) as f64 <= roundings * rounding
+            }
+        };
+        // The next float may have twice the rounding.
+        let (earlier, later) = times.split_at(times.partition_point(|time| time.0 < instant));
+        let earlier = earlier.iter().rev().take_while(is_within(2.0));
+        let close = earlier.chain(later.iter().take_while(is_within(2.0))).filter(is_within(1.0));
         let shown = |own: i128| own - own.rem_euclid(MICROSECOND as i128);
-        close.min_by_key(|&own| (shown(own) != instant, own.abs_diff(instant))).unwrap_or(instant)
+        let best = close.min_by_key(|it| (shown(it.0) != instant, it.0.abs_diff(instant), it.1));
+        best.map_or(instant, |time| time.0)
+    }
+
+    fn rounded_times(&self, units: TimeUnits) -> Vec<(i128, usize, f64)> {
+        let is_float = self.dtype.is_float();
+        if !is_float && self.timeline.as_ref().map_or(true, Timeline::is_datetime64) {
+            return Vec::new();
+        }
+        let time = |(place, value): (usize, &Number)| {
+            let precision = if is_float { units.precision(value.float()) } else { 0.0 };
+            Some((value.instant(units)?, place, MICROSECOND + precision))
+        };
+        let mut times = Vec::from_iter(self.values.iter().enumerate().filter_map(time));
+        times.sort_by_key(|time| time.0);
+        times
     }
 
     fn number(&self, label: &Label) -> Option<Number> {
