@@ -2,6 +2,7 @@
 
 import functools
 import operator
+import warnings
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -73,6 +74,16 @@ def test_an_hourly_axis_since_1940(hours: tuple[xr.DataArray, halocline.Array], 
     local, stored = hours
     found, due = ALONG_HOURS[name](stored).compute(), ALONG_HOURS[name](local)
     xr.testing.assert_allclose(found.variable, due.transpose(*found.dims).variable, 1e-7, 1e-9)
+
+
+@pytest.mark.parametrize("method", [None, "nearest"])
+def test_many_dates_are_selected_from_an_hourly_axis(
+    hours: tuple[xr.DataArray, halocline.Array], method: Any
+) -> None:
+    """A search of the whole axis for each would take a quarter of an hour."""
+    dates = np.random.default_rng(0).choice(hours[0].time.values, 300_000)
+    due, found = (array.sel(time=np.sort(dates), method=method) for array in hours)
+    xr.testing.assert_equal(found.compute(), due)
 
 
 def test_a_long_track_is_one_job(client: halocline.Client) -> None:
@@ -156,3 +167,23 @@ def test_a_quantile_of_more_cells_than_a_line_may_have(
     cells[:9, 0] = [np.inf, -np.inf, 0.0, -0.0, 1e-42, -1e38, 1e38, 0.1, 0.1]
     found = client.put(fresh(), xr.DataArray(cells, dims=["y", "x"])).quantile(q, method=method)
     assert found.compute() == np.nanquantile(cells.astype(float), q, method=method)
+
+
+@pytest.mark.parametrize("is_by_period", [False, True])
+def test_quantiles_of_groups_with_more_cells_than_a_line_may_have(
+    client: halocline.Client, is_by_period: bool
+) -> None:
+    """Three of the five days are in January, and none is in February."""
+    days = np.array(["2001-01-01", "2001-01-09", "2001-01-31", "2001-03-01", "2001-04-01"], "M8[ns]")
+    cells = (noise(5, 2400, 2400) - 0.4).astype("f4")
+    cells[0, :9, 0] = [np.inf, -np.inf, 0.0, -0.0, 1e-42, -1e38, 1e38, 0.1, 0.1]
+    cells[4] = np.nan
+    source = xr.DataArray(cells, {"time": days}, ["time", "y", "x"])
+
+    def quantiles(array: Any) -> Any:
+        groups = array.resample(time="MS") if is_by_period else array.groupby("time.month")
+        return groups.quantile([0.3], ["time", "y", "x"])
+
+    with warnings.catch_warnings(action="ignore"):  # April has no values.
+        expected = quantiles(source.astype(float)).transpose("quantile", ...)
+    xr.testing.assert_equal(quantiles(client.put(fresh(), source)).compute(), expected)

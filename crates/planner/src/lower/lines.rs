@@ -12,6 +12,7 @@ use super::{
     Lowering,
     broadcast::{Argument, Term},
     coordinates::{float_bytes, index, index_of, since_epoch},
+    ranks::MOST_GROUPS,
     regrid::{Axis, List},
     runs::Runs,
 };
@@ -230,9 +231,6 @@ impl Lowering<'_> {
             value.schema.region.len(along[along.len() - 1]),
         );
         let labels = index("quantile", DType::Float64, float_bytes(q.iter().copied()));
-        if groups.is_none() && cells > limits::LINE_CELLS {
-            return self.quantiles_by_digits(value, &along, (q, method), labels);
-        }
         let before = if center { window / 2 } else { window - 1 };
         let after = window - 1 - before;
         let mut pools =
@@ -244,6 +242,12 @@ impl Lowering<'_> {
         let runs = apart.map(|(it, pools)| Runs::of_pools(&it.name, pools, it.results().len()));
         // Each line is as long as the longest, so very uneven pools stay together.
         let runs = runs.filter(|runs| runs.count() * runs.width() <= 16 * LISTED_PLACES);
+        let line = runs.as_ref().map_or(cells, |it| (cells / places).saturating_mul(it.width()));
+        let can_count =
+            window == 1 && groups.as_ref().is_none_or(|it| it.results().len() <= MOST_GROUPS);
+        if line > limits::LINE_CELLS && can_count {
+            return self.quantiles_by_digits(value, (&along, groups.as_ref()), (q, method), labels);
+        }
         match runs {
             Some(_) => pools = None,
             None => check_line(cells)?,

@@ -2,32 +2,46 @@
 //!
 //! The value at a rank is found a digit at a time, from the highest. Each reading counts the cells
 //! that have the digits so far, by their next digit, and the running count shows which has the rank.
+//! With groups, each has counts of its own, so a reading finds only half a digit.
+
+use std::collections::BTreeMap;
 
 use halocline_core::{
-    BinKey, Bins, Coord, DType, Digit, Fold, Function, Missing, Operand, QuantileMethod, Result,
-    Totals,
+    BinKey, Bins, Coord, DType, Digit, Fold, Function, Missing, QuantileMethod, Result, Totals,
+    limits,
 };
 use halocline_kernels::Named;
 
 use super::{
     Lowering,
     broadcast::{Argument, Term},
+    coordinates::{float_bytes, index},
+    relabel::rename,
 };
 use crate::{
+    groups::Groups,
     types::{self, Weak},
     value::Value,
 };
 
 /// The dimension along which digits are counted.
 const DIGITS: &str = "halocline:digit";
+/// The same for groups, and the coordinate that numbers each cell's.
+const GROUPS: &str = "halocline:group";
+/// The values of a digit, and of half of one.
+const WHOLE: u32 = 1 << Digit::BITS;
+const HALF: u32 = WHOLE.isqrt();
+/// The most groups that can be counted at once.
+pub const MOST_GROUPS: usize = (limits::LINE_RESULTS / 4 / HALF as u64) as usize;
 
-/// Some lines, and what the first reading has found of them.
+/// Some lines, and what each reading finds of them.
 struct Search {
     cells: Value,
     dims: Vec<String>,
-    /// From the highest.
-    digits: Vec<Digit>,
-    first_counts: Value,
+    /// The number of each cell's group, and how many there are.
+    groups: Option<(Value, usize)>,
+    /// From the highest: a digit, and how many of its values are counted together.
+    digits: Vec<(Digit, u32)>,
 }
 
 /// An argument of a function of float64.
@@ -39,43 +53,62 @@ enum Of<'a> {
 use Of::{Cells, Number};
 
 impl Lowering<'_> {
-    /// The same cells as sorting each line would give, with `labels` along a new first dimension.
+    /// The same cells as sorting each line or group would give, with `labels` along a new first dimension.
     pub(super) fn quantiles_by_digits(
         &mut self,
         value: &Value,
-        along: &[usize],
+        (along, groups): (&[usize], Option<&Groups>),
         (q, method): (&[f64], QuantileMethod),
         labels: Coord,
     ) -> Result<Value> {
-        let dims = Vec::from_iter(along.iter().map(|&axis| value.schema.dims[axis].clone()));
-        let (mut cells, steps) = (value.clone(), self.results.len());
-        cells.labels.attrs = Default::default();
-        let is_narrow = types::inexact(value.schema.dtype) == DType::Float32;
-        let shifts = (0..if is_narrow { 32 } else { 64 }).step_by(Digit::BITS.into()).rev();
-        let digits = Vec::from_iter(shifts.map(|shift| Digit { shift, is_narrow }));
-        let first_counts =
-            self.count_digits(&cells, &dims, digits[0], Number(f64::NEG_INFINITY))?;
-        let (count, search) =
-            (self.over_digits(&first_counts)?, Search { cells, dims, digits, first_counts });
-
+        let (search, steps) = (self.search(value, along, groups)?, self.results.len());
+        let first_counts = self.count_digits(&search, search.digits[0], None)?;
+        let count = self.over_digits(&first_counts)?;
         let mut parts = Vec::new();
         for &q in q {
-            let part = self.quantile_by_digits(&search, &count, q, method)?;
+            let part = self.quantile_by_digits((&search, &first_counts), &count, q, method)?;
             parts.push(self.expand_dims(&part, &labels.name, 1)?);
         }
         let others = Vec::from_iter(parts.split_off(1).into_iter().map(|it| self.operand(it)));
         let mut result = self.concat(parts.remove(0), &others, &labels.name)?;
         self.results.truncate(steps);
-        result = self.chunk(&result, &[(labels.name.clone(), -1)].into())?;
+        let mut whole = BTreeMap::from([(labels.name.clone(), -1)]);
+        if let Some(groups) = groups {
+            result = rename(result, &[(GROUPS.into(), groups.name.clone())].into())?;
+            result.labels.insert(groups.of_results(), groups.results().len() as u64);
+            result = self.arranged(&result, value, &labels.name, groups.axis)?;
+            whole.insert(groups.name.clone(), -1);
+        }
+        result = self.chunk(&result, &whole)?;
         result.labels.attrs = value.labels.attrs.clone();
         result.labels.insert(labels, q.len() as u64);
         Ok(result)
     }
 
+    fn search(&mut self, value: &Value, along: &[usize], by: Option<&Groups>) -> Result<Search> {
+        let (mut cells, mut along, mut groups) = (value.clone(), along.to_vec(), None);
+        cells.labels.attrs = Default::default();
+        along.sort_unstable();
+        if let Some(by) = by {
+            let numbers = float_bytes(by.places().into_iter().map(f64::from));
+            let line =
+                cells.frame(&mut self.graph).line(by.axis, numbers.clone(), DType::Float64)?;
+            let coord = Coord { name: GROUPS.into(), ..index(&by.dim, DType::Float64, numbers) };
+            cells.labels.insert(coord, value.schema.region.len(by.axis));
+            groups = Some((cells.clone().with(&self.graph, line), by.results().len()));
+        }
+        let is_narrow = types::inexact(value.schema.dtype) == DType::Float32;
+        let shifts = (0..if is_narrow { 32 } else { 64 }).step_by(Digit::BITS.into()).rev();
+        let widths: &[u32] = if by.is_some() { &[HALF, 1] } else { &[1] };
+        let parts = |shift| widths.iter().map(move |&width| (Digit { shift, is_narrow }, width));
+        let dims = along.iter().map(|&axis| value.schema.dims[axis].clone()).collect();
+        Ok(Search { cells, dims, groups, digits: shifts.flat_map(parts).collect() })
+    }
+
     /// It follows the kernel's arithmetic, which `docs/operations/lines.md` defines.
     fn quantile_by_digits(
         &mut self,
-        search: &Search,
+        search: (&Search, &Value),
         count: &Value,
         q: f64,
         method: QuantileMethod,
@@ -157,14 +190,14 @@ impl Lowering<'_> {
         })
     }
 
-    /// The value that has so many before it in each line.
-    fn value_at(&mut self, search: &Search, rank: &Value) -> Result<Value> {
+    /// The value that has so many before it in each line, given the counts of the first reading.
+    fn value_at(&mut self, (search, first): (&Search, &Value), rank: &Value) -> Result<Value> {
         let (mut rank, mut low) = (rank.clone(), None);
-        for &digit in &search.digits {
+        for &(digit, width) in &search.digits {
             let so_far = low.as_ref().map_or(Number(f64::NEG_INFINITY), Cells);
-            let counts = match low {
-                None => search.first_counts.clone(),
-                Some(_) => self.count_digits(&search.cells, &search.dims, digit, so_far)?,
+            let counts = match &low {
+                None => first.clone(),
+                Some(low) => self.count_digits(search, (digit, width), Some(low))?,
             };
             let running =
                 self.cumsum(counts.clone(), DIGITS, (Missing::Skip, None), None, false)?;
@@ -173,6 +206,7 @@ impl Lowering<'_> {
                 self.of(Function::Where, &[Cells(&is_before), Cells(&counts), Number(0.0)])?;
             let (found, passed) = (self.over_digits(&is_before)?, self.over_digits(&passed)?);
             rank = self.of(Function::Subtract, &[Cells(&rank), Cells(&passed)])?;
+            let found = self.of(Function::Multiply, &[Cells(&found), Number(width.into())])?;
             low = Some(self.of(Function::AddDigits(digit), &[so_far, Cells(&found)])?);
         }
         Ok(low.expect("a float has digits"))
@@ -181,29 +215,35 @@ impl Lowering<'_> {
     /// How many of each line's cells have each digit, of those that have the higher digits of `low`.
     fn count_digits(
         &mut self,
-        cells: &Value,
-        dims: &[String],
-        digit: Digit,
-        low: Of,
+        Search { cells, dims, groups, .. }: &Search,
+        (digit, width): (Digit, u32),
+        low: Option<&Value>,
     ) -> Result<Value> {
-        let found = self.of(Function::Digit(digit), &[Cells(cells), low])?;
+        let mut low = low.cloned();
+        if let Some(of_groups) = low.take_if(|_| groups.is_some()) {
+            let of_groups = Argument::Array(of_groups.into());
+            let (cells, term) = self.meet(cells.clone(), &of_groups, Some(GROUPS))?;
+            let operator = cells.frame(&mut self.graph).cells(term)?;
+            low = Some(cells.with(&self.graph, operator));
+        }
+        let low = low.as_ref().map_or(Number(f64::NEG_INFINITY), Cells);
+        let mut found = self.of(Function::Digit(digit), &[Cells(cells), low])?;
+        if width > 1 {
+            found = self.of(Function::Divide, &[Cells(&found), Number(width.into())])?;
+            found = self.of(named("floor"), &[Cells(&found)])?;
+        }
         let found = self.unary(found, Function::Cast(DType::Float32))?;
-        let (of, labels): (Operand, _) =
-            (self.operand(found.clone()), (0..1 << Digit::BITS).map(f64::from));
-        let key = BinKey {
-            of,
-            dim: DIGITS.into(),
-            labels: Some(labels.collect()),
+        let mut key = |of: &Value, dim: &str, count: usize| BinKey {
+            of: self.operand(of.clone()),
+            dim: dim.into(),
+            labels: Some((0..count as u32).map(f64::from).collect()),
             edges: None,
             closed: Default::default(),
         };
-        let bins = Bins {
-            fold: Fold::Count,
-            keys: vec![key],
-            dims: dims.into(),
-            min_count: None,
-            exact: false,
-        };
+        let mut keys = Vec::from_iter(groups.as_ref().map(|(of, count)| key(of, GROUPS, *count)));
+        keys.push(key(&found, DIGITS, if groups.is_some() { HALF } else { WHOLE } as usize));
+        let bins =
+            Bins { fold: Fold::Count, keys, dims: dims.clone(), min_count: None, exact: false };
         self.bins(&found, &bins)
     }
 
