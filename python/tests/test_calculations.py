@@ -219,3 +219,24 @@ def test_land_can_be_kept_missing(seas: tuple[Sea, Sea]) -> None:
     for line in (heating_weeks, heat_wave):
         found = run(line(stored).where(stored.sst.count("time") > 0)).to_xarray()
         xr.testing.assert_allclose(found, LINES[line](local).where(local.sst.count("time") > 0))
+
+
+@pytest.mark.parametrize("fold", ["mean", "max", "std"])
+def test_a_climatology_has_the_same_bits_if_its_columns_move(
+    client: halocline.Client, fold: str
+) -> None:
+    """Four years are too few for a column to be dealt to one shard, and one cell is left in place."""
+    random = np.random.default_rng(1)
+    cells = random.normal(size=(1500, 13, 37)) * 10.0 ** random.integers(-8, 8, (1500, 13, 37))
+    cells[random.random(cells.shape) < 0.3] = np.nan
+    data = xr.DataArray(cells, {"time": pd.date_range("2001", periods=1500)}, ["time", "y", "x"])
+    box, cell = {"time": slice(23, None), "x": slice(3, None)}, {"y": slice(5, 6), "x": slice(7, 8)}
+    stored = client.put(fresh(), data, chunks={"time": 3, "x": 20}).isel(box)
+    moved, unmoved, due = (
+        getattr(array.groupby("time.dayofyear"), fold)("time")
+        for array in (stored, stored.isel(cell), data.isel(box))
+    )
+    assert [len(plan.explain().stages) for plan in (moved, unmoved)] == [2, 1]
+    found = moved.compute()
+    xr.testing.assert_allclose(found, due, rtol=1e-9)
+    xr.testing.assert_equal(found.isel(cell), unmoved.compute())

@@ -363,6 +363,12 @@ impl Columns<'_> {
         Sides(axes.iter().map(cut).collect())
     }
 
+    /// Cuts whose bricks are the array's tiles.
+    pub fn of_tiles(&self) -> Vec<Cut> {
+        let all = self.tiles(&Vec::from_iter(0..self.cuts.len()));
+        all.0.into_iter().map(|(cut, _)| cut).collect()
+    }
+
     /// Cuts with narrower tiles, if too much would come with each line. The array is then stored
     /// with those first, since the only other way to bound memory is to fetch each tile many times.
     pub fn narrowed(&self, across: &[usize], size: u64) -> Option<Vec<Cut>> {

@@ -5,6 +5,7 @@ mod bins;
 mod broadcast;
 mod cells;
 mod coarsen;
+mod columns;
 mod coordinates;
 mod dot;
 mod expect;

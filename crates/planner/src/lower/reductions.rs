@@ -36,7 +36,15 @@ impl Lowering<'_> {
                 if !frame.dtype(cells).is_float() {
                     check_min_count(&frame.region, axes, min_count)?;
                 }
-                frame.totals(cells, fold, axes, min_count)
+                let size = match fold {
+                    _ if !frame.dtype(cells).is_float() => 0,
+                    Fold::Sum | Fold::Mean => DType::Float64.size(),
+                    Fold::Min | Fold::Max => frame.dtype(cells).size(),
+                    Fold::Count => 0,
+                };
+                frame.in_columns(vec![cells], axes, size, |frame, cells| {
+                    frame.totals(cells[0], fold, axes, min_count)
+                })
             })?;
         if fold == Fold::Count {
             result.labels.drop_units();

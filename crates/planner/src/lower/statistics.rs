@@ -52,7 +52,9 @@ impl Lowering<'_> {
                 inputs.iter().map(|&it| frame.dtype(it)).fold(DType::Float32, types::common);
             let inputs =
                 inputs.into_iter().map(|it| frame.cast(it, float)).collect::<Result<_>>()?;
-            let result = frame.joint(inputs, statistic, axes)?;
+            let size = usize::from(statistic.parts()) * DType::Float64.size();
+            let joint = |frame: &mut Frame, inputs| frame.joint(inputs, statistic, axes);
+            let result = frame.in_columns(inputs, axes, size, joint)?;
             let result = if root { frame.map(Function::Sqrt, &[result])? } else { result };
             frame.cast(result, types::fractional(common))
         })

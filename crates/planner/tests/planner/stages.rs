@@ -32,8 +32,11 @@ fn the_usual_calculations_store_only_what_is_looked_up() {
     let (sea, ffill) = (sea(), json!({"op": "ffill", "dim": "time", "limit": 7}));
     assert_eq!(
         stages(&sea, anomaly_total()),
-        ["read sst@1, mean", "read sst@1, fetch stage 1, subtract, cumsum"]
+        ["fetch sst@1, mean", "read sst@1, fetch stage 1, subtract, cumsum"]
     );
+    let mut in_columns = sea.clone();
+    in_columns[0].layout = sea[0].layout.clone().in_columns(&sea[0].schema.region);
+    assert_eq!(stages(&in_columns, anomaly_total())[0], "read sst@1, mean");
     let chain = json!([ffill, smooth(3), {"op": "cumsum", "dim": "time"}]);
     assert_eq!(stages(&sea, chain), ["read sst@1, ffill, smooth, cumsum"]);
     let fronts = json!([

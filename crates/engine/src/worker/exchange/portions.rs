@@ -80,7 +80,8 @@ pub fn divide(
     let (layout, this) = (plan.layout(), plan.operator(operator));
     let (lanes, along) = (lanes(layout, axis, cells), &cells.0[axis]);
     let cross_section = lanes.iter().map(|lane| lane.cells() / lane.len(axis)).fold(1, u64::max);
-    let is_local = axis == layout.time_axis && layout.deals_columns();
+    let is_local = axis == layout.time_axis && layout.deals_columns()
+        || plan.formula().layout.is_some() && layout.positions(&this.reads()).len(axis) == 1;
     let most_cells = if is_local { COLUMN_CELLS } else { PORTION_CELLS };
     let most_groups = (most_cells / cross_section).max(PORTION_TILES * layout.cuts[axis].tile);
     let groups_each = cells.len(axis).div_ceil(cells.len(axis).div_ceil(most_groups));
