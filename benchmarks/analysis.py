@@ -53,7 +53,7 @@ def regridded(x: Any) -> Any:
     lats = x.sizes["lat"]
     file, shape = halving(lats), (lats // 2, lats)
     if isinstance(x, halocline.Plan):
-        target = xr.Dataset(coords={"lat": np.arange(shape[0]), "lon": np.arange(shape[1])})
+        target = xr.Dataset(coords={dim: x[dim].values[::2] + 0.5 for dim in ("lat", "lon")})
         return halocline.Regridder(x, target, weights=file)(x)
     weights, rows, columns = (file[it].values for it in ("S", "row", "col"))
     matrix = import_module("scipy.sparse").csr_array((weights, (rows - 1, columns - 1)))
@@ -78,6 +78,11 @@ def evict(array: halocline.Array, folder: str) -> None:
 
 #: A result that is as large as the source is reduced, so that moving it to the client is not timed.
 CASES: dict[str, Callable[[Any], Any]] = {
+    "mean": lambda x: x.mean("time"),
+    "area": lambda x: x.mean(["lat", "lon"]),
+    "monthly": lambda x: x.resample(time="MS").mean().max("time"),
+    "climatology": lambda x: x.groupby("time.dayofyear").mean().max("dayofyear"),
+    "anomaly": lambda x: (x.groupby("time.month") - x.groupby("time.month").mean()).max("time"),
     "exp": lambda x: np.exp(x / 9).max("time"),
     "log": lambda x: np.log(x).max("time"),
     "sigma0": lambda x: gsw.sigma0(35, x).max("time"),

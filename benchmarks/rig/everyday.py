@@ -4,13 +4,14 @@ import math
 import random
 import warnings
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 
 import numpy as np
 
 from .answers import Cells, mean, read
 from .cluster import Cluster
-from .jobs import Job, Json
+from .jobs import CUMSUM, Job, Json
 
 #: The box of the source that is checked spans these dimensions, and has one cell on the others.
 MAP, COLUMNS = ("lat", "lon"), ("time",)
@@ -43,6 +44,33 @@ class Analysis(Job):
             np.testing.assert_allclose(_line(cluster, output, at), due, rtol=0, atol=tolerance)
             compared, samples = compared + due.size, samples + bool(np.isfinite(due).any())
         return compared
+
+
+@dataclass(frozen=True)
+class Together(Job):
+    """Jobs that are submitted at once. Its output is all of theirs, unless they are the same."""
+
+    jobs: tuple[Job, ...] = ()
+
+    def run(self, cluster: Cluster, source: Json, output: str, flags: list[str]) -> Json:
+        def run(nth: int) -> Json:
+            return self.jobs[nth].run(cluster, source, f"{output}{nth}", flags)
+
+        with ThreadPoolExecutor(len(self.jobs)) as pool:
+            done = list(pool.map(run, range(len(self.jobs))))
+        results = [job["result"] for job in done]
+        distinct = results[:1] if self.jobs[0] == self.jobs[-1] else results
+        stored = sum(result["stored_bytes"] for result in distinct)
+        result = results[0] | {"stored_bytes": stored, "all": results}
+        return {"result": result, "stats": [job["stats"] for job in done]}
+
+    def check(self, cluster: Cluster, source: Json, output: Json, parts: int) -> int:
+        pairs = zip(self.jobs, output["all"], strict=True)
+        return min(job.check(cluster, source, own, parts) for job, own in pairs)
+
+
+def _reduction(op: str, spans: tuple[str, ...], due: Callable[[Cells], object]) -> Analysis:
+    return Analysis([{"op": op, "dims": spans}], lambda it: np.array(due(it.astype(float))), spans)
 
 
 def _sizes(array: Json) -> dict[str, int]:
@@ -110,7 +138,19 @@ ANOMALY: list[Json] = [
     {"op": "subtract", "other": {"step": 1}, **BY_DAY},
 ]
 QUANTILE: Json = {"op": "quantile", "q": [0.9]}
+EIGHT = (
+    _reduction("mean", COLUMNS, np.nanmean),
+    _reduction("max", COLUMNS, np.nanmax),
+    _reduction("min", COLUMNS, np.nanmin),
+    _reduction("std", COLUMNS, np.nanstd),
+    _reduction("var", COLUMNS, np.nanvar),
+    _reduction("count", COLUMNS, lambda cells: np.isfinite(cells).sum()),
+    _reduction("mean", MAP, np.nanmean),
+    _reduction("mean", ("depth",), np.nanmean),
+)
 EVERYDAY_JOBS: dict[str, Job] = {
+    "eight": Together([], jobs=EIGHT),
+    "twins": Together([], jobs=(Job([CUMSUM], reuses=True),) * 8),
     "coarsen4": _coarsen(4),
     "coarsen10": _coarsen(10),
     "interp": Analysis([], _between, MAP, _to_every_tenth),

@@ -3,7 +3,7 @@
 import json
 import random
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from .answers import Cells, check_strips, cumsum, ffill, mean, smooth
@@ -17,12 +17,14 @@ class Job:
     steps: list[Json]
     #: Its answer, unless `halocline bench check` knows it.
     due: Callable[[Cells], Cells] | None = None
+    reuses: bool = field(default=False, kw_only=True)
 
     def run(self, cluster: Cluster, source: Json, output: str, flags: list[str]) -> Json:
         """Returns the committed job."""
-        plan = cluster.folder / "plan.json"
+        plan = cluster.folder / f"{output}.json"
         plan.write_text(json.dumps({"source": source["name"], "steps": self.steps}))
-        return dict(cluster.run("run", plan, output, "--no-reuse", *flags))
+        reuse = [] if self.reuses else ["--no-reuse"]
+        return dict(cluster.run("run", plan, output, *reuse, *flags))
 
     def check(self, cluster: Cluster, source: Json, output: Json, parts: int) -> int:
         """Compares a random sample of the output. Returns the number of cells."""
