@@ -225,7 +225,7 @@ def test_land_can_be_kept_missing(seas: tuple[Sea, Sea]) -> None:
 def test_a_climatology_has_the_same_bits_if_its_columns_move(
     client: halocline.Client, fold: str
 ) -> None:
-    """Four years are too few for a column to be dealt to one shard, and one cell is left in place."""
+    """Four years are too few for a column to be dealt to one shard. One cell is left in place."""
     random = np.random.default_rng(1)
     cells = random.normal(size=(1500, 13, 37)) * 10.0 ** random.integers(-8, 8, (1500, 13, 37))
     cells[random.random(cells.shape) < 0.3] = np.nan

@@ -174,7 +174,9 @@ def test_quantiles_of_groups_with_more_cells_than_a_line_may_have(
     client: halocline.Client, is_by_period: bool
 ) -> None:
     """Three of the five days are in January, and none is in February."""
-    days = np.array(["2001-01-01", "2001-01-09", "2001-01-31", "2001-03-01", "2001-04-01"], "M8[ns]")
+    days = np.array(
+        ["2001-01-01", "2001-01-09", "2001-01-31", "2001-03-01", "2001-04-01"], "M8[ns]"
+    )
     cells = (noise(5, 2400, 2400) - 0.4).astype("f4")
     cells[0, :9, 0] = [np.inf, -np.inf, 0.0, -0.0, 1e-42, -1e38, 1e38, 0.1, 0.1]
     cells[4] = np.nan

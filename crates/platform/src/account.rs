@@ -82,7 +82,7 @@ impl Account {
     }
 
     /// Shows that the cores are getting on, as much as if they had moved this many bytes.
-    fn note_work(&self, bytes: u64) {
+    pub fn note_work(&self, bytes: u64) {
         if let Some((stopwatch, _)) = &self.timer {
             stopwatch.count_bytes(bytes);
         }

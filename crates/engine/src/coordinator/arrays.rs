@@ -178,6 +178,7 @@ impl Arrays {
             user: user_number(&submission.user),
             reuse: submission.reuse,
             trust_checks_within: submission.trust_checks_within,
+            age: Default::default(),
             epoch: job.scrutiny.epoch,
             policy: Policy::new(&job.scrutiny),
             lineage: submission.lineage(stage_index),

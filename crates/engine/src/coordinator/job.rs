@@ -150,6 +150,7 @@ impl JobDriver {
         // The source may have moved meanwhile.
         self.initial.first_source.take_if(|_| since.elapsed() > timeouts::CALL_SILENCE);
         self.costs.queued = since.elapsed();
+        self.job.precedent = turn.twin().map(|(twin, _)| twin).or(self.job.precedent);
         self.turn = Some(turn);
     }
 
@@ -185,6 +186,7 @@ impl JobDriver {
             Ok(setup) => setup,
             Err(error) => return ControlFlow::Break(self.fail(error, None).await),
         };
+        setup.spec.age = self.turn.as_ref().and_then(Turn::twin).unwrap_or_default().1;
         if self.job.fence > 1 || self.costs.located.elapsed() > timeouts::QUICK_STAGES {
             setup.spec.finished = self.arrays.stages_before(index);
         }

@@ -1,6 +1,6 @@
 //! Calling other nodes, and hedging round those that [`PeerHealth`] finds silent or slow.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -16,7 +16,7 @@ use tokio::{
 use crate::{
     local::health::{Lag, PeerHealth},
     timeouts,
-    wire::{Call, Flow, Message, Ping},
+    wire::{Call, Flow, Late, Message, Ping},
 };
 
 /// How often a call is sent to a live peer that leaves it unanswered. One that
@@ -33,9 +33,10 @@ pub struct Peers {
     health: Arc<Mutex<PeerHealth>>,
     /// Told when a peer becomes slow.
     slow_news: Arc<Notify>,
-    /// To the callers who use this handle, peers are slow if they have this lag, or are among these.
+    /// To the callers who use this handle, peers are slow if they have this lag, or are late at this draw.
     least_lag: Lag,
-    avoided: watch::Receiver<BTreeSet<NodeId>>,
+    late: watch::Receiver<Late>,
+    draw: u8,
     pub throttle: Arc<Throttle>,
 }
 
@@ -47,14 +48,15 @@ impl Peers {
             health: Arc::default(),
             slow_news: Arc::default(),
             least_lag: Lag::Slow,
-            avoided: watch::channel(BTreeSet::new()).1,
+            late: watch::channel(Late::new()).1,
+            draw: 0,
             throttle: Arc::default(),
         }
     }
 
-    /// A handle to which these peers are slow too.
-    pub fn avoiding(&self, avoided: watch::Receiver<BTreeSet<NodeId>>) -> Self {
-        Self { avoided, ..self.clone() }
+    /// A handle to which the peers that are late with a brick of this draw are slow too.
+    pub fn avoiding(&self, late: watch::Receiver<Late>, draw: u8) -> Self {
+        Self { late, draw, ..self.clone() }
     }
 
     /// A handle to which only stalled peers are slow, for work that costs far more on another node.
@@ -282,7 +284,8 @@ impl Peers {
     }
 
     pub fn is_slow(&self, peer: NodeId) -> bool {
-        self.health.lock().lags(peer, self.least_lag) || self.avoided.borrow().contains(&peer)
+        self.health.lock().lags(peer, self.least_lag)
+            || self.late.borrow().get(&peer) >= Some(&self.draw)
     }
 
     fn is_stalled(&self, peer: NodeId) -> bool {
@@ -301,7 +304,7 @@ impl Peers {
 
     /// Waits for something that only news of a slow peer can make true.
     async fn until(&self, holds: impl Fn() -> bool) {
-        let mut avoided = self.avoided.clone();
+        let mut late = self.late.clone();
         loop {
             let news = self.slow_news.notified();
             if holds() {
@@ -310,7 +313,7 @@ impl Peers {
             tokio::select! {
                 biased;
                 () = news => {}
-                Ok(()) = avoided.changed() => {}
+                Ok(()) = late.changed() => {}
             }
         }
     }

@@ -35,6 +35,8 @@ pub struct Spec {
     pub reuse: bool,
     /// See [`halocline_catalog::Submission::trust_checks_within`].
     pub trust_checks_within: Option<Duration>,
+    /// How long the job has run, if it began by waiting for one with its [recipe](Claim::recipe).
+    pub age: Duration,
     /// See [`halocline_catalog::Scrutiny::epoch`].
     pub epoch: u32,
     pub policy: Policy,
@@ -343,7 +345,7 @@ pub struct Outlook {
     /// Those of them that have all but stopped.
     pub stalled: BTreeSet<NodeId>,
     /// The nodes whose [backlogs](Report::backlog) would hold the stage up.
-    pub late: BTreeSet<NodeId>,
+    pub late: Late,
     /// The shards whose keepers have been stopped, and will take no more from their holders.
     pub unkept: BTreeSet<u32>,
     /// How long none of the other nodes has done any work.
@@ -395,7 +397,22 @@ pub struct Claim {
     /// None stands for all.
     pub nodes: Option<Vec<NodeId>>,
     pub is_running: bool,
+    /// A hash of its program and its sources, unless it is small or may reuse nothing.
+    pub recipe: Option<Digest>,
 }
+
+/// The leader's word on a coordinator's waiting jobs.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Places {
+    /// From 1, or 0 for a job that may start.
+    pub places: BTreeMap<JobId, u32>,
+    /// For a job that has waited for another with its recipe, that one.
+    pub twins: BTreeMap<JobId, JobId>,
+}
+
+/// For each late node, the part of its passes that spares are to make, in 256ths. They are those whose
+/// bricks draw at most this number.
+pub type Late = BTreeMap<NodeId, u8>;
 
 /// The size of the largest array that a stage goes through. A cell that is slow to compute counts as a
 /// byte for each nanosecond.

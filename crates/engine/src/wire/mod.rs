@@ -121,7 +121,7 @@ calls! {
 
     /// Tells the catalog's leader of all a coordinator's jobs, and waits a while for one to get its
     /// turn. The reply has the waiting ones' places, which are 0 for those that may start.
-    Control TakeTurns { coordinator: NodeId, claims: Vec<Claim> } -> BTreeMap<JobId, u32>;
+    Control TakeTurns { coordinator: NodeId, claims: Vec<Claim> } -> Places;
 
     /// Waits up to `hold` for a job to end, at its coordinator.
     Control Watch { job: JobId, hold: Duration } -> JobNews;

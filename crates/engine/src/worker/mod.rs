@@ -44,7 +44,12 @@ use halocline_catalog::Located;
 use halocline_core::{Counters, Result, error};
 use halocline_store::{Contents, Manifest};
 
-use self::{exchange::AnswerMemo, makers::Services, opinions::Opinions, runs::Runs};
+use self::{
+    exchange::{AnswerMemo, Loads},
+    makers::Services,
+    opinions::Opinions,
+    runs::Runs,
+};
 use crate::{
     Outside,
     local::LocalNode,
@@ -85,6 +90,7 @@ impl Worker {
         tokio::spawn(give_way(local.clone(), memo.clone()));
         let services = Services {
             memo,
+            loads: Arc::new(Loads::new(local.workers().cores())),
             key_locks: Arc::default(),
             local: local.clone(),
             reader,

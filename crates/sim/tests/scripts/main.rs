@@ -11,6 +11,7 @@ mod imports;
 mod late_votes;
 mod layouts;
 mod links;
+mod loads;
 mod lost_cells;
 mod margins;
 mod messages;

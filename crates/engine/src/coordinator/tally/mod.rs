@@ -429,7 +429,7 @@ impl<'a> Tally<'a> {
         (self.members, self.now) = (members, now);
         self.note_absences();
         self.speeds.judge(now);
-        self.backlogs.judge(now - self.started);
+        self.backlogs.judge(now - self.started, self.speeds.slow());
         self.make_forecast();
         self.log_forecast();
         let mut changed = self.relieve();

@@ -1,7 +1,7 @@
 //! What a job asks of the cluster's nodes.
 
 use halocline_catalog::Job;
-use halocline_core::{Placement, Stage};
+use halocline_core::{Digest, Placement, Stage};
 use postcard::ser_flavors::Size;
 
 use crate::{
@@ -48,6 +48,9 @@ pub fn of(local: &LocalNode, job: &Job, placement: Option<&Placement>) -> Claim 
         part if part > even_part => (HEAVY_LINE, part),
         _ => (size(work) + u8::from(loops) * LOOPING_LINES, even_part),
     };
+    let cells = Vec::from_iter(job.submission.input.sources().iter().map(|source| source.cells));
+    let may_wait = job.submission.reuse && size(work) > 0 && !cells.is_empty();
+    let recipe = may_wait.then(|| Digest::of_value(&(stages, cells)));
     let named = nodes.filter(|nodes| nodes.len() <= MOST_NAMED_NODES);
     Claim {
         job: job.id,
@@ -57,5 +60,6 @@ pub fn of(local: &LocalNode, job: &Job, placement: Option<&Placement>) -> Claim 
         part,
         nodes: named.map(|nodes| nodes.iter().map(|peer| peer.id).collect()),
         is_running: false,
+        recipe,
     }
 }

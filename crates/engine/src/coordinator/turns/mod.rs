@@ -6,6 +6,8 @@
 //! Each coordinator tells the catalog's leader its jobs' [claims](claim), and the [`usher`] there
 //! applies the [`rules`]. Nothing is stored, and no answer depends on the queue: a new leader hears
 //! all claims again, and a coordinator that reaches none starts a few jobs by itself.
+//!
+//! A large job also waits for a running *twin*, which has the same program and sources, and then links its bricks.
 
 mod claim;
 mod rules;
@@ -26,7 +28,7 @@ pub use usher::Usher;
 use crate::{
     local::LocalNode,
     timeouts,
-    wire::{Claim, TakeTurns},
+    wire::{Claim, Places, TakeTurns},
 };
 
 /// How many small jobs a coordinator runs without asking while the cluster is quiet, and how many
@@ -57,6 +59,7 @@ struct Entry {
     claim: Claim,
     since: Instant,
     place: watch::Sender<u32>,
+    twin: Option<JobId>,
 }
 
 /// A job's place in the queue, and then its room on the nodes, until this is dropped.
@@ -67,6 +70,14 @@ pub struct Turn {
     pub place: watch::Receiver<u32>,
     /// Whether its room is mostly memory, which its workers should give up as soon as it ends.
     pub is_heavy: bool,
+}
+
+impl Turn {
+    /// The job with the same recipe that this one has waited for, and how long ago it began to wait.
+    pub fn twin(&self) -> Option<(JobId, Duration)> {
+        let state = self.turns.state.lock();
+        state.jobs.get(&self.key).and_then(|entry| Some((entry.twin?, entry.since.elapsed())))
+    }
 }
 
 impl Drop for Turn {
@@ -94,7 +105,7 @@ impl Turns {
         claim.is_running = claim.line == 0 && is_quiet;
         let (sender, place) = watch::channel(u32::from(!claim.is_running));
         let (key, is_heavy) = ((job.id, job.fence), claim.line == claim::HEAVY_LINE);
-        state.jobs.insert(key, Entry { claim, since, place: sender });
+        state.jobs.insert(key, Entry { claim, since, place: sender, twin: None });
         self.has_news.notify_one();
         Turn { turns: self.clone(), key, place, is_heavy }
     }
@@ -147,7 +158,7 @@ impl Turns {
     }
 
     /// None if the leader does not answer, or is replaced.
-    async fn ask(&self, claims: Vec<Claim>) -> Option<BTreeMap<JobId, u32>> {
+    async fn ask(&self, claims: Vec<Claim>) -> Option<Places> {
         let (local, leader, asked) = (&self.local, self.local.catalog.leader(), Instant::now());
         let call = TakeTurns { coordinator: local.me().id, claims };
         let asking = async {
@@ -201,7 +212,7 @@ impl State {
     }
 
     /// A job of which the leader has not heard stands behind this node's others in its line.
-    fn take_places(&mut self, told: &BTreeMap<JobId, u32>) {
+    fn take_places(&mut self, Places { places: told, twins }: &Places) {
         let (mut last, mut places) = (BTreeMap::<_, u32>::new(), BTreeMap::new());
         for claim in rules::in_order(self.claims()) {
             let last = last.entry(claim.line).or_default();
@@ -213,6 +224,7 @@ impl State {
             if entry.since.elapsed() >= timeouts::STAFFING_PERIOD {
                 self.crowded = Some(Instant::now());
             }
+            entry.twin = twins.get(&entry.claim.job).copied().or(entry.twin);
             let place = places[&entry.claim.job];
             entry.claim.is_running = place == 0;
             entry.place.send_if_modified(|shown| std::mem::replace(shown, place) != place);
@@ -248,8 +260,10 @@ mod tests {
         let jobs = [(1, 1, 0); 1000].into_iter().chain([(2, 5000, 0), (1, 5000, 1)]);
         for ((user, work, node), job) in jobs.zip((0..).map(JobId)) {
             let nodes = Some(vec![NodeId(node)]);
-            let claim = Claim { job, user, line: 0, work, part: 1, nodes, is_running: false };
-            let entry = Entry { claim, since: Instant::now(), place: watch::Sender::new(1) };
+            let claim =
+                Claim { job, user, line: 0, work, part: 1, nodes, is_running: false, recipe: None };
+            let entry =
+                Entry { claim, since: Instant::now(), place: watch::Sender::new(1), twin: None };
             state.jobs.insert((job, 1), entry);
         }
         let told = Vec::from_iter(state.to_tell().iter().map(|claim| claim.job.0));

@@ -152,6 +152,7 @@ mod tests {
                 part: ROOM / 4,
                 nodes,
                 is_running: false,
+                recipe: None,
             });
             job
         }

@@ -33,12 +33,17 @@ impl OpenBrick {
         tiling.touching(cells).points().map(bytes).sum()
     }
 
-    /// Gets the stored tiles of some cells, in the order of a scan along time, and pins them.
-    pub async fn pin(self, cells: &Region, time_axis: usize) -> Arc<Pinned> {
+    /// Gets the stored tiles of some cells, in the order of a scan along time.
+    pub async fn load_cells(self, cells: &Region, time_axis: usize) -> Arc<Pinned> {
         let positions = self.contents.tiling.touching(cells).points_along(time_axis);
         let numbers = positions.map(|it| self.contents.number(&it) as u64).collect();
+        self.load(numbers).await
+    }
+
+    /// The same, and pins them.
+    pub async fn pin(self, cells: &Region, time_axis: usize) -> Arc<Pinned> {
         let Source { local, shard, account, .. } = self.source.clone();
-        let pinned = self.load(numbers).await;
+        let pinned = self.load_cells(cells, time_axis).await;
         local.stretches.pin((shard, pinned.entry), account.share.job, &pinned);
         account.add(Counter::BricksLoaded, 1);
         pinned

@@ -1,14 +1,15 @@
 //! The passes over bricks that a node owes to a stage's reductions, and their order.
 //!
 //! Each total needs three votes, so a slow replica would hold up all its bricks. Nodes take their
-//! passes in the order of the bricks, and report how long the rest will take. While the coordinator
-//! says that one is *late*, each author that comes to one of its bricks has a spare borrow that. The
-//! late node meanwhile works from the other end, so that no pass is made twice until they meet. It
-//! drops none, so a wrong forecast or a slow link costs no time.
+//! passes in the order of the bricks, and report how long the rest will take. The coordinator says which
+//! are *late*, and with what part of their bricks. Each author that comes to one of those has a spare
+//! borrow it. The late node leaves them to the end, and then takes them from the back, so that no pass
+//! is made twice until they meet. It drops none, so a wrong forecast or a slow link costs no time.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
-use halocline_core::{BrickId, NodeId};
+use futures::FutureExt;
+use halocline_core::{BrickId, Digest, NodeId};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, SemaphorePermit, watch},
@@ -17,7 +18,7 @@ use tokio::{
 
 use crate::{
     local::{Line, LocalNode, Peers},
-    wire::Passes,
+    wire::{Late, Passes},
 };
 
 /// A pass's time is taken over about this part of those so far, or at least this many.
@@ -26,12 +27,22 @@ const FEWEST_REMEMBERED: f64 = 32.0;
 
 pub struct Backlog {
     me: NodeId,
-    late: watch::Sender<BTreeSet<NodeId>>,
-    /// To these, the late nodes are slow too.
-    pub peers: Peers,
-    /// For the passes over this node's own bricks, and for those that mostly wait for its link.
-    queues: [(Line<u64>, Semaphore); 2],
+    late: watch::Sender<Late>,
+    /// To these, a node that is merely slow is not. A pass costs too much to move unless it is late.
+    peers: Peers,
+    /// Each [`Queue`], for the passes over this node's own bricks and for those that mostly wait for its link.
+    queues: [[(Line<u64>, Semaphore); 2]; 2],
+    /// The passes whose bricks are to be loaded first.
+    loading: Line<u64>,
     pace: Mutex<Pace>,
+}
+
+/// What a pass waits for.
+#[derive(Clone, Copy)]
+pub enum Queue {
+    /// To open its brick, which as many have done as are running.
+    Opening,
+    Running,
 }
 
 /// It counts only passes over this node's own bricks.
@@ -53,23 +64,29 @@ pub struct Owed<'a> {
 impl Backlog {
     /// It lets so many passes of each kind run at once.
     pub fn new(local: &LocalNode, turns: usize) -> Self {
-        let (late, news) = watch::channel(BTreeSet::new());
         Self {
             me: local.me().id,
-            late,
-            peers: local.peers.avoiding(news),
-            queues: [(); 2].map(|()| (Line::default(), Semaphore::new(turns))),
+            late: watch::Sender::default(),
+            peers: local.peers.patient(),
+            queues: [2 * turns, turns]
+                .map(|turns| [(); 2].map(|()| (Line::default(), Semaphore::new(turns)))),
+            loading: Line::default(),
             pace: Pace { owed: 0, done: 0, recent: (0.0, 0.0), updated: Instant::now() }.into(),
         }
     }
 
     /// See [`Outlook::late`](crate::wire::Outlook::late).
-    pub fn note_late(&self, late: &BTreeSet<NodeId>) {
+    pub fn note_late(&self, late: &Late) {
         self.late.send_if_modified(|known| std::mem::replace(known, late.clone()) != *late);
     }
 
     pub fn is_late(&self, node: NodeId) -> bool {
-        self.late.borrow().contains(&node)
+        self.late.borrow().contains_key(&node)
+    }
+
+    /// To these, the nodes that are late with a brick are slow.
+    pub fn peers(&self, brick: BrickId) -> Peers {
+        self.peers.avoiding(self.late.subscribe(), draw(brick))
     }
 
     pub fn owe(&self, brick: BrickId, is_borrowed: bool) -> Owed<'_> {
@@ -87,6 +104,10 @@ impl Backlog {
     }
 }
 
+fn draw(brick: BrickId) -> u8 {
+    Digest::of_value(&brick).0[0]
+}
+
 impl Pace {
     fn update(&mut self) -> &mut Self {
         let since = std::mem::replace(&mut self.updated, Instant::now());
@@ -97,18 +118,31 @@ impl Pace {
 
 impl Owed<'_> {
     /// Waits for the pass's turn.
-    pub async fn turn(&self) -> SemaphorePermit<'_> {
-        let Backlog { me, late, queues, .. } = self.backlog;
-        let ((line, turns), mut late) = (&queues[usize::from(self.is_borrowed)], late.subscribe());
-        loop {
-            let is_late = late.borrow().contains(me);
-            let rank = if is_late { u64::MAX - self.brick.0 } else { self.brick.0 };
-            tokio::select! {
-                biased;
-                _ = late.wait_for(|late| late.contains(me) != is_late) => {}
-                turn = line.wait(rank, || turns.acquire()) => return turn.expect("it is never closed"),
-            }
-        }
+    pub async fn turn(&self, queue: Queue) -> SemaphorePermit<'_> {
+        let (line, turns) = &self.backlog.queues[queue as usize][usize::from(self.is_borrowed)];
+        self.in_line(line, turns).await
+    }
+
+    /// Waits for one of the node's `turns` at loading.
+    pub async fn load_turn<'a>(&self, turns: &'a Semaphore) -> SemaphorePermit<'a> {
+        self.in_line(&self.backlog.loading, turns).await
+    }
+
+    async fn in_line<'a>(&self, line: &Line<u64>, turns: &'a Semaphore) -> SemaphorePermit<'a> {
+        let (me, draw, mut late) =
+            (&self.backlog.me, draw(self.brick), self.backlog.late.subscribe());
+        let wait = |rank| line.wait(rank, || turns.acquire());
+        let turn = tokio::select! {
+            biased;
+            () = late.wait_for(|late| late.get(me) >= Some(&draw)).map(drop) => None,
+            turn = wait(self.brick.0) => Some(turn),
+        };
+        // It stays at the back whatever is said later, since a spare may have begun it.
+        let turn = match turn {
+            Some(turn) => turn,
+            None => wait(u64::MAX - self.brick.0).await,
+        };
+        turn.expect("turns are never closed")
     }
 
     /// Notes that the pass has been made.

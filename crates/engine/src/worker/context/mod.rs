@@ -20,7 +20,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 pub use self::{
-    backlog::Backlog,
+    backlog::{Backlog, Owed, Queue},
     progress::{Made, Origin, RunProgress},
     resources::Resources,
     routes::Routes,
@@ -57,7 +57,8 @@ pub struct Context {
     /// Its [`Spec`], as it was sent.
     pub sent_spec: Bytes,
     trust_checks_within: Duration,
-    started: Instant,
+    /// When it started here, and the [age](Spec::age) that it had then.
+    started: (Instant, Duration),
     /// The bytes that it goes through on the average node, and the bricks that it makes there.
     bytes: u64,
     bricks: u64,
@@ -100,7 +101,7 @@ impl Context {
                 .trust_checks_within
                 .unwrap_or(local.settings.trust_checks_within),
             backlog: Backlog::new(&local, resources::summaries_at_once(&local)),
-            started: Instant::now(),
+            started: (Instant::now(), spec.age),
             resources,
             progress: RunProgress::new(stopwatch, local.platform.disk_meter.clone()),
             stop: CancellationToken::new(),
@@ -167,7 +168,7 @@ impl Context {
     pub async fn check(&self, StoredBrick { shard, entry }: StoredBrick) -> Result<()> {
         let _turn = self.resources.output_turn().await;
         let account = self.resources.output_account();
-        let trusted = self.trust_checks_within.max(self.started.elapsed());
+        let trusted = self.trust_checks_within.max(self.started.0.elapsed() + self.started.1);
         let checking = self.local.check_stale_files(shard, entry, trusted, account);
         let (brick, bytes) = checking.await?;
         account.add(Counter::BytesChecked, bytes);

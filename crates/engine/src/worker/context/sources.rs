@@ -14,7 +14,7 @@ use tokio::sync::OnceCell;
 
 use crate::{
     local::LocalNode,
-    source::{OpenBrick, Source, Voters},
+    source::{OpenBrick, Pinned, Source, Voters},
     wire::{Loan, SourceShard, Spec},
     worker::plan::StagePlan,
 };
@@ -147,6 +147,16 @@ impl Sources {
             Some(brick) => Ok(brick),
             None => source.open(entry).await,
         }
+    }
+
+    /// Opens a brick of an array from the tiles that have been loaded of it.
+    pub fn open_loaded(
+        &self,
+        array: Stored,
+        tiles: Arc<Pinned>,
+        account: &Account,
+    ) -> Result<OpenBrick> {
+        Ok(self.source(&*self.manifest(array, tiles.entry.key.brick)?, account).open_pinned(tiles))
     }
 
     /// Where a shard's bytes are to be had.

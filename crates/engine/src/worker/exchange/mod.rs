@@ -10,6 +10,7 @@
 //! A halo that is one cell wide comes from the brick's stored [rim](rims), and takes no reading.
 //! A replica that stores whole columns along time makes their carries itself ([`local_carries`]).
 //! In any other large scan, a [`queue`] lets a brick's total and its output share one reading.
+//! A reduction's bricks are read while their seeds are awaited, and once for all jobs ([`loads`]).
 //! A stripe's holders can often do without those passes ([`held_totals`]).
 //!
 //! The exchange is recursive, because a summary is a pass too: the boundary of a smoothed fill needs
@@ -25,6 +26,7 @@ mod estimate;
 mod failures;
 mod held_totals;
 mod launch;
+mod loads;
 mod local_carries;
 mod losses;
 mod margins;
@@ -52,6 +54,7 @@ pub use self::{
     answers::AnswerMemo,
     held_totals::OwedTotal,
     launch::{Launched, Purpose},
+    loads::Loads,
     local_carries::{ColumnTurn, PromisedTotal},
     memo::{Memo, Until, Weigh},
     queue::Ticket,
@@ -93,6 +96,7 @@ pub struct Exchange {
     totals: StoredTotals,
     crosscheck: CrossCheck,
     answers: Answers,
+    loads: Arc<Loads>,
     failures: failures::Failures,
     losses: Mutex<Option<Arc<Losses>>>,
     overflow: Overflow,
@@ -117,7 +121,7 @@ impl Exchange {
         plan: Arc<FormulaPlan>,
         reuse: Arc<Reuse>,
         crosscheck: CrossCheck,
-        memo: Arc<AnswerMemo>,
+        (memo, loads): (Arc<AnswerMemo>, Arc<Loads>),
     ) -> Self {
         let answers = Answers::new(context.clone(), memo);
         let tables = Tables::new(context.clone(), plan.clone(), answers.clone());
@@ -137,6 +141,7 @@ impl Exchange {
             reuse,
             crosscheck,
             answers,
+            loads,
         }
     }
 

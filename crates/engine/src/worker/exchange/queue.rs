@@ -34,7 +34,7 @@ use crate::{
 };
 
 /// The time that tasks which are ready get to take their next step, before the queue is judged.
-const SETTLING: Duration = Duration::from_millis(2);
+pub const SETTLING: Duration = Duration::from_millis(2);
 
 /// Fewer would leave nodes waiting for seeds, and more would keep seeds in the memo for longer.
 const COLUMNS_A_NODE: u64 = 4;
@@ -101,6 +101,14 @@ impl Ticket<'_> {
 /// A stored brick, and the cells of it that a formula reads.
 type Read = (OpenBrick, Region);
 
+/// Gives some bricks back, if any of them has to come from a disk or a link.
+pub async fn are_cold(context: &Context, bricks: Vec<OpenBrick>) -> Option<Vec<OpenBrick>> {
+    let is_forced = context.local.settings.sharing == Sharing::Always;
+    let is_cold = |brick: &OpenBrick| !brick.own().is_some_and(Brick::seems_cached);
+    let look = move || (bricks.iter().any(is_cold) || is_forced).then_some(bricks);
+    context.local.workers().io(look).await
+}
+
 impl BrickQueue {
     /// None unless a scan crosses bricks, and the work is large.
     pub fn of(context: &Arc<Context>, plan: &Arc<FormulaPlan>) -> Option<Self> {
@@ -165,13 +173,8 @@ impl BrickQueue {
     }
 
     async fn open(&self, brick: BrickId) -> Result<Vec<Read>> {
-        let (Self { context, plan, .. }, mut wanted) = (self, BTreeMap::<_, Region>::new());
-        for operator in plan.formula().in_pass(&[plan.root()]) {
-            if let Action::Read(array) = plan.operator(operator).action {
-                let cells = plan.cells_made(operator, brick)?;
-                wanted.entry(array).and_modify(|it| *it = it.hull(&cells)).or_insert(cells);
-            }
-        }
+        let Self { context, plan, .. } = self;
+        let wanted = plan.cells_stored(&[plan.root()], brick)?;
         let account = context.resources.output_account();
         let open = |(array, cells)| async move {
             let opening = context.sources.open(array, brick, context.voters(brick), account);
@@ -184,11 +187,8 @@ impl BrickQueue {
     async fn is_cold(&self, brick: BrickId) -> bool {
         let look = || async {
             let reads = self.open(brick).await.unwrap_or_default();
-            let is_cold =
-                move || reads.iter().any(|it| !it.0.own().is_some_and(Brick::seems_cached));
-            let local = &self.context.local;
-            let is_cold =
-                local.workers().io(is_cold).await || local.settings.sharing == Sharing::Always;
+            let bricks = reads.into_iter().map(|(brick, _)| brick).collect();
+            let is_cold = are_cold(&self.context, bricks).await.is_some();
             if is_cold {
                 sleep(SETTLING).await;
             }

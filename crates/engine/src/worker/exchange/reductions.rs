@@ -1,12 +1,17 @@
 //! A reduction's part in the exchange: totals go up the [tree](super::tree), and the root's owner
 //! turns its total into results. Each [portion](super::portions) has a tree of its own.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{OptionFuture, try_join_all},
+    stream,
+};
 use halocline_core::{
-    Action, BrickId, Choice, Counter, Digest, Peer, Reduce, Region, Result, Subtree, ensure, error,
+    Action, BrickId, Choice, Counter, Digest, Peer, Reduce, Region, Result, Stored, Subtree,
+    ensure, error,
 };
 use halocline_pass::Goal;
 use halocline_store::Buffer;
@@ -21,7 +26,10 @@ use super::{
 use crate::{
     crosscheck::Role,
     wire::{Partial, Portion, Term, Tree},
-    worker::inputs::{BrickInputs, Opened},
+    worker::{
+        context::{Owed, Queue},
+        inputs::{BrickInputs, Loaded, Opened},
+    },
 };
 
 /// A total is stored only if it has at most one in this many of the cells that went into it.
@@ -117,47 +125,119 @@ impl<'a> ReduceOperator<'a> {
             <= cells
     }
 
-    /// The total of a tree's portion of one brick.
+    /// The total of a tree's portion of one brick. Its witnesses are asked before any seed has come, so
+    /// that all three can read meanwhile.
     pub async fn brick_total(
         &self,
         tree: &ColumnTree<'_>,
         brick: BrickId,
-        seed: Option<Partial>,
         role: Role,
     ) -> Result<Partial> {
-        let (exchange, operator, portion) = (self.exchange, self.operator, tree.portion());
-        let Exchange { context, plan, totals, .. } = &**exchange;
-        let room = exchange.reserve_summary(operator, brick, role).await?;
-        let cells = plan.cells_read(operator, brick)?;
-        let halos = if portion.is_hash() { HaloFetch::Later } else { HaloFetch::Now };
-        let inputs = exchange.summary_inputs(operator, brick, halos).await?;
+        let (exchange, operator, portion) = (self.exchange.clone(), self.operator, tree.portion());
+        let Exchange { context, plan, totals, .. } = &**self.exchange;
+        if portion.is_hash() {
+            return self.brick_key(brick, portion, role).await;
+        }
+        let pass = Box::pin(async move {
+            ReduceOperator::new(&exchange, operator).pass(brick, portion, role).await
+        });
+        let along = plan.cells_read(operator, brick)?.len(self.reduce.axis);
+        let is_stored = role == Role::Author && self.is_small_for(along);
+        let making = async {
+            context.resources.exchange_account().add(Counter::TotalsComputed, is_stored.into());
+            tree.finding(brick, role, pass).await
+        };
+        let making = tree.check(Term::Brick(brick), role, making);
+        if !is_stored {
+            return making.await;
+        }
+        let keys = self.tree(brick, Portion::Hash { groups: None })?;
+        let key = Digest(keys.evaluate(Term::Brick(brick), role).await?.proof.to_le_bytes());
+        totals.get_or_make(Digest::by_names(&(key, portion, ())), making).await
+    }
 
+    /// The key of a brick's total, which is added to those of the pieces before it in its chunk.
+    async fn brick_key(&self, brick: BrickId, portion: Portion, role: Role) -> Result<Partial> {
+        let (exchange, operator, plan) = (self.exchange, self.operator, &self.exchange.plan);
+        let seed = self.seed(brick, portion).await?.unwrap_or_default();
+        let _room = exchange.reserve_summary(operator, brick, role).await?;
+        let cells = plan.cells_read(operator, brick)?;
+        let inputs = exchange.summary_inputs(operator, brick, HaloFetch::Later).await?;
         let along = &cells.0[self.reduce.axis];
         let members = (along.start - self.origin()) as usize..(along.end - self.origin()) as usize;
         let groups = self.reduce.groups.as_ref().map(|groups| &groups[members]);
         let keys = plan.operator(operator).inputs.iter().map(|&input| inputs.part(input).key);
         let input_key = keys.reduce(|a, b| Digest::of_value(&(a, b))).expect("it has an input");
         let key = plan.cache_key(operator, "total", &cells, &(input_key, groups));
-        let rounds = seed.as_ref().map_or(0, |seed| seed.rounds);
-        if portion.is_hash() {
-            let proof = seed.map_or(0, |seed| seed.proof).wrapping_add(key.number());
-            return Ok(Partial { proof, rounds, ..Partial::of(Vec::new()) });
-        }
+        let proof = seed.proof.wrapping_add(key.number());
+        Ok(Partial { proof, rounds: seed.rounds, ..Partial::of(Vec::new()) })
+    }
 
-        let key = Digest::by_names(&(key, portion, seed.as_ref().map(|it| it.hash)));
-        let is_stored = role == Role::Author && self.is_small_for(cells.len(self.reduce.axis));
-        let exchange = exchange.clone();
-        let pass = Box::pin(async move {
-            let _room = room;
-            ReduceOperator::new(&exchange, operator).add_up(portion, vec![inputs], seed).await
-        });
-        let making = async {
-            context.resources.exchange_account().add(Counter::TotalsComputed, is_stored.into());
-            tree.finding(brick, role, pass).await
+    /// The total of the piece before a brick in its chunk, if there is one.
+    async fn seed(&self, brick: BrickId, portion: Portion) -> Result<Option<Partial>> {
+        let Some(before) = self.exchange.plan.column(self.operator, brick)?.seed() else {
+            return Ok(None);
         };
-        let making = tree.check(Term::Brick(brick), role, making);
-        let total = if is_stored { totals.get_or_make(key, making).await? } else { making.await? };
-        Ok(Partial { rounds, ..total })
+        self.tree(brick, portion)?.ask(Term::Brick(before), Asker::Summary).await.map(Some)
+    }
+
+    /// This node's own pass over a portion of a brick.
+    async fn pass(&self, brick: BrickId, portion: Portion, role: Role) -> Result<Partial> {
+        let (exchange, operator) = (self.exchange, self.operator);
+        let Exchange { context, plan, loads, .. } = &**exchange;
+        let needs = Box::pin(async {
+            let seed = self.seed(brick, portion).await?;
+            let room = exchange.reserve_summary(operator, brick, role).await?;
+            Ok((seed, room, exchange.summary_inputs(operator, brick, HaloFetch::Now).await?))
+        });
+        let Some(reads) = self.cells_to_load(brick, portion)? else {
+            let (seed, _room, inputs) = needs.await?;
+            return self.add_up(portion, vec![inputs], seed, &self.owe(brick), None).await;
+        };
+        let has_seed = plan.column(operator, brick)?.seed().is_some();
+        let (interest, owed) =
+            (loads.note(context, (operator, brick), reads, has_seed).await?, self.owe(brick));
+        let ((seed, _room, inputs), reading) = Box::pin(interest.wait(&owed, needs)).await?;
+        self.add_up(portion, vec![inputs], seed, &owed, reading.tiles()).await
+    }
+
+    /// What a [load](super::loads) for a portion's pass would have of each array, if it may have one.
+    /// That is what all the portions read, if they run together. The pass must wait for no other.
+    fn cells_to_load(
+        &self,
+        brick: BrickId,
+        portion: Portion,
+    ) -> Result<Option<BTreeMap<Stored, Region>>> {
+        let (Exchange { context, plan, .. }, operator) = (&**self.exchange, self.operator);
+        let (this, axis) = (plan.operator(operator), self.reduce.axis);
+        if plan.depth(operator) > 0 || self.is_borrowed(brick) || context.voters(brick).is_none() {
+            return Ok(None);
+        }
+        let (cells, mut reads) =
+            (plan.cells_read(operator, brick)?, plan.cells_stored(&this.inputs, brick)?);
+        let results = cells.with(axis, this.wanted.0[axis].clone());
+        if plan.layout().positions(&results).cells() > 1 {
+            return Ok(None);
+        }
+        let count = portions::divide(plan, operator, axis, &results).len();
+        if count > portions::in_flight(plan, operator, self.reduce, &results).0 {
+            if self.reduce.groups.is_some() {
+                return Ok(None);
+            }
+            let lanes = &portions::lanes(plan.layout(), axis, &cells)[portions::ranges(portion)?.0];
+            let hull = lanes.iter().fold(lanes[0].clone(), |all, lane| all.hull(lane));
+            reads.values_mut().for_each(|cells| cells.clone_from(&hull));
+        }
+        Ok(Some(reads).filter(|reads| !reads.is_empty()))
+    }
+
+    fn is_borrowed(&self, brick: BrickId) -> bool {
+        let Exchange { context, plan, .. } = &**self.exchange;
+        !context.routes.is_stored_here(plan.layout().shard_of(brick))
+    }
+
+    fn owe(&self, brick: BrickId) -> Owed<'a> {
+        self.exchange.context.backlog.owe(brick, self.is_borrowed(brick))
     }
 
     /// The total of a subtree, if totals are large and this node stores or has been lent all its few bricks. It is
@@ -196,20 +276,23 @@ impl<'a> ReduceOperator<'a> {
         let inputs =
             bricks.iter().map(|&brick| exchange.summary_inputs(operator, brick, HaloFetch::Now));
         let inputs = try_join_all(inputs).await.ok()?;
-        self.add_up(tree.portion(), inputs, None).await.ok()
+        self.add_up(tree.portion(), inputs, None, &self.owe(bricks[0]), None).await.ok()
     }
 
-    /// Runs the passes that find a portion's total, over bricks that follow each other.
+    /// Runs the passes that find a portion's total, over bricks that follow each other. One that has
+    /// been `loaded` needs no turn, since its memory is wanted back.
     async fn add_up(
         &self,
         portion: Portion,
         bricks: Vec<BrickInputs>,
         seed: Option<Partial>,
+        owed: &Owed<'_>,
+        loaded: Option<&Loaded>,
     ) -> Result<Partial> {
         let Exchange { context, plan, .. } = &**self.exchange;
         let (operator, axis, first) = (self.operator, self.reduce.axis, bricks[0].brick());
-        let is_borrowed = !context.routes.is_stored_here(plan.layout().shard_of(first));
-        let owed = context.backlog.owe(first, is_borrowed);
+        let rounds = seed.as_ref().map_or(0, |seed| seed.rounds);
+        let (account, none) = (context.resources.exchange_account(), Loaded::new());
         let (lanes, groups) = portions::ranges(portion)?;
         let lanes = portions::lanes(plan.layout(), axis, &plan.cells_read(operator, first)?)[lanes]
             .to_vec();
@@ -220,7 +303,8 @@ impl<'a> ReduceOperator<'a> {
             let bounds = plan.cells_read(operator, inputs.brick())?;
             let boxes = adding.extend(plan.layout(), &bounds);
             if !boxes.is_empty() {
-                let opened = Opened::for_summary(inputs, context).await?;
+                let opened =
+                    Opened::with(inputs, loaded.unwrap_or(&none), context, account).await?;
                 let goal = Goal::Inputs { operators: operators.clone(), boxes, bounds, axis };
                 adding.push(self.exchange.launch(opened, Purpose::Summary(goal)).await?.pass);
             }
@@ -230,11 +314,11 @@ impl<'a> ReduceOperator<'a> {
         let bytes =
             at_once * adding.passes().map(pass_bytes).max().unwrap_or(0) + adding.tally_bytes();
         let (ready, advance) = (Adding::poll_ready, Adding::advance);
-        let _turn = owed.turn().await;
+        let _turn = OptionFuture::from(loaded.is_none().then(|| owed.turn(Queue::Running))).await;
         let added = summarise_now(context, first, bytes, adding, ready, advance).await?;
         owed.pay();
         let lanes = added.into_totals().into_iter().map(|lane| context.computed("total", lane));
-        Ok(Partial::of(lanes.collect()))
+        Ok(Partial { rounds, ..Partial::of(lanes.collect()) })
     }
 
     /// Turns the total of a tree's root into its results.

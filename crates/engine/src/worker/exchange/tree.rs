@@ -203,20 +203,20 @@ impl<'a> ColumnTree<'a> {
         let rests_on_balance = is_scan && adds_totals && !plan.feeds_exchange(operator);
         let subject = Subject::Partial { tree: self.tree, term };
         let claim = Claim { subject, rests_on_balance, witnesses, max_wait };
-        crosscheck.check_among(self.peers(term), role, claim, making, |partial| partial.hash).await
+        crosscheck.check_among(&self.peers(term), role, claim, making, |partial| partial.hash).await
     }
 
     /// A term that takes a reduction's passes goes round the nodes that are late with those.
-    fn peers(&self, term: Term) -> &'a Peers {
+    fn peers(&self, term: Term) -> Peers {
         let context = &self.exchange.context;
-        let takes_passes =
-            |it: ReduceOperator| matches!(term, Term::Brick(_)) || it.has_large_totals();
-        match !matches!(self.tree.portion, Portion::Hash { .. })
-            && self.reduction().is_some_and(takes_passes)
-        {
-            true => &context.backlog.peers,
-            false => &context.local.peers,
-        }
+        let reduction = self.reduction().filter(|_| !self.tree.portion.is_hash());
+        let first = reduction.and_then(|reduction| match term {
+            Term::Brick(brick) => Some(brick),
+            Term::Total(subtree) | Term::Carry(subtree) | Term::Results(subtree) => {
+                self.column.bricks(subtree).next().filter(|_| reduction.has_large_totals())
+            }
+        });
+        first.map_or_else(|| context.local.peers.clone(), |brick| context.backlog.peers(brick))
     }
 
     /// Evaluates a term for a brick or for another block, unless this node has miscalculated.
@@ -307,21 +307,12 @@ impl<'a> ColumnTree<'a> {
         let operator = self.tree.operator;
         let column = self.exchange.plan.column(operator, brick)?;
         Box::pin(self.catch_up(&column)).await?;
-        let seed = match column.seed() {
-            Some(before) if self.reduction().is_some() => {
-                Some(self.ask(Term::Brick(before), Asker::Summary).await?)
-            }
-            Some(before) => Some(self.seed(before).await?),
-            None => None,
-        };
-        match self.reduction() {
-            Some(reduction) => reduction.brick_total(self, brick, seed, role).await,
-            None => {
-                ScanOperator::new(self.exchange, operator)
-                    .brick_total(self, brick, seed, role)
-                    .await
-            }
+        if let Some(reduction) = self.reduction() {
+            return reduction.brick_total(self, brick, role).await;
         }
+        let seed = OptionFuture::from(column.seed().map(|before| self.seed(before)));
+        let seed = seed.await.transpose()?;
+        ScanOperator::new(self.exchange, operator).brick_total(self, brick, seed, role).await
     }
 
     /// Makes any other term, and has it cross-checked.

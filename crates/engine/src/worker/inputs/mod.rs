@@ -13,7 +13,10 @@ use std::{collections::BTreeMap, sync::Arc};
 use halocline_core::{Action, BrickId, Digest, Operator, Region};
 use halocline_store::Buffer;
 
-pub use self::{fingerprints::BrickFingerprints, opened::Opened};
+pub use self::{
+    fingerprints::BrickFingerprints,
+    opened::{Loaded, Opened},
+};
 use super::{context::StoredBrick, plan::FormulaPlan};
 use crate::wire::{Fingerprints, Partial, StoredTile};
 

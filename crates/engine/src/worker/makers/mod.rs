@@ -24,7 +24,7 @@ pub use self::{
 use self::{generate::GenerateMaker, import::ImportMaker, patch::PatchMaker, revive::ReviveMaker};
 use super::{
     context::{Context, Made},
-    exchange::{AnswerMemo, Exchange},
+    exchange::{AnswerMemo, Exchange, Loads},
     plan::FormulaPlan,
     reuse::Reuse,
 };
@@ -48,6 +48,7 @@ pub struct Services {
     pub replicator: Replicator,
     pub outside: Arc<dyn Outside>,
     pub memo: Arc<AnswerMemo>,
+    pub loads: Arc<Loads>,
     pub key_locks: Arc<KeyLocks>,
 }
 
@@ -80,9 +81,14 @@ impl Maker {
         let kind = match spec.stage.op {
             Op::Formula(_) => {
                 let plan = Arc::new(FormulaPlan::new(context.plan.clone(), spec.tables)?);
-                let memo = services.memo.clone();
-                let exchange =
-                    Exchange::new(context.clone(), plan.clone(), reuse.clone(), crosscheck, memo);
+                let of_node = (services.memo.clone(), services.loads.clone());
+                let exchange = Exchange::new(
+                    context.clone(),
+                    plan.clone(),
+                    reuse.clone(),
+                    crosscheck,
+                    of_node,
+                );
                 Kind::Formula(FormulaMaker::new(shared, plan, reuse, exchange))
             }
             Op::Generate { .. } => Kind::Generate(GenerateMaker::new(shared, reuse)),

@@ -117,6 +117,22 @@ impl FormulaPlan {
         self.layout().clip(brick, &self.operator(operator).reads()).ok_or_else(|| unused(brick))
     }
 
+    /// The cells of a brick of each stored array that a pass reads, if it is to make the operators `goals`.
+    pub fn cells_stored(
+        &self,
+        goals: &[usize],
+        brick: BrickId,
+    ) -> Result<BTreeMap<Stored, Region>> {
+        let mut reads = BTreeMap::<_, Region>::new();
+        for operator in self.formula.in_pass(goals) {
+            if let Action::Read(array) = self.operator(operator).action {
+                let cells = self.cells_made(operator, brick)?;
+                reads.entry(array).and_modify(|it| *it = it.hull(&cells)).or_insert(cells);
+            }
+        }
+        Ok(reads)
+    }
+
     /// The column of a scan's or a reduction's bricks that passes through one of them.
     pub fn column(&self, operator: usize, through: BrickId) -> Result<Column<'_>> {
         let this = self.formula.operators.get(operator);
