@@ -1,16 +1,11 @@
 """Run as `python -m rig OLD_BINARY NEW_BINARY`."""
 
 import json
-import os
-import signal
 import statistics
-import subprocess
-import sys
-import tempfile
 from dataclasses import asdict
 from itertools import product
 
-from .network import ISOLATE, lay_links
+from .network import isolate, lay_links
 from .options import Options, parse
 from .runs import Run, measure
 
@@ -44,18 +39,9 @@ def summarise(runs: list[Run]) -> None:
         print(line)
 
 
-def run_isolated() -> int:
-    """Runs this command again, in namespaces and a folder of its own."""
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    with tempfile.TemporaryDirectory(prefix="rig-") as folder:
-        command = [*ISOLATE, sys.executable, *sys.orig_argv[1:]]
-        return subprocess.call(command, env=os.environ | {"TMPDIR": folder, "RIG_ISOLATED": "1"})
-
-
 def main() -> None:
     options = parse()
-    if "RIG_ISOLATED" not in os.environ:
-        sys.exit(run_isolated())
+    isolate()
     runs = take_turns(options)
     print()
     for job in options.jobs:

@@ -2,13 +2,14 @@
 
 import json
 import os
+import signal
 import ssl
 import subprocess
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Any
 from urllib.request import HTTPSHandler, OpenerDirector, ProxyHandler, Request, build_opener
@@ -28,6 +29,17 @@ class Node:
     disk: Disk
     process: subprocess.Popen[bytes]
     is_killed: bool = False
+    #: Starts another process like its first.
+    spawn: Callable[[], subprocess.Popen[bytes]] | None = None
+
+    def stop(self, how: int = signal.SIGKILL) -> None:
+        self.is_killed = True
+        self.process.send_signal(how)
+        self.process.wait()
+
+    def start(self) -> None:
+        assert self.spawn
+        self.process, self.is_killed = self.spawn(), False
 
     def limit(self, disk_rate: int, link_rate: int) -> None:
         self.disk.panel.rate = disk_rate
@@ -86,31 +98,35 @@ class Cluster:
 
 
 @contextmanager
-def started(binary: Path, links: list[Link], flags: list[str], disks: int) -> Iterator[Cluster]:
-    """A node on each link. They are stopped and erased afterwards."""
+def started(
+    binary: Path, links: list[Link], flags: list[str], disks: int, racks: int = 0
+) -> Iterator[Cluster]:
+    """A node on each link, dealt in turn to any racks. They are stopped and erased afterwards."""
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory())).resolve()
         library, secrets = compile_library(folder), folder / "secrets"
         made = subprocess.check_output([binary, "--json", "init", "--dir", secrets])
         cluster = Cluster(binary, folder, json.loads(made)["token"], [])
         founders = ",".join(f"{link.host}:{PORT}" for link in links[:3])
-        for link in links:
+        for number, link in enumerate(links):
             home = folder / str(link.host)
             disk = Disk(home, library, disks)
             command = [*link.enter.split(), str(binary), "node", *flags]
             command += [f"--dir={folder}" for folder in disk.folders]
             command += [f"--secrets={secrets}", f"--advertise={link.host}:{PORT}"]
-            process = subprocess.Popen(
-                [*command, f"--join={founders}"],
-                env=os.environ | disk.environment,
-                stdout=stack.enter_context((home / "log").open("w")),
-                stderr=subprocess.STDOUT,
-            )
-            stack.enter_context(process)
-            stack.callback(process.kill)
-            cluster.nodes.append(Node(link, disk, process))
+            command += [f"--rack=rack{number % racks}"] if racks else []
+            spawn = partial(_spawn, [*command, f"--join={founders}"], disk, home / "log")
+            cluster.nodes.append(Node(link, disk, spawn(), spawn=spawn))
+            stack.callback(cluster.nodes[-1].stop)
         until(lambda: _has_formed(cluster))
         yield cluster
+
+
+def _spawn(command: list[str], disk: Disk, log: Path) -> subprocess.Popen[bytes]:
+    with log.open("a") as file:
+        return subprocess.Popen(
+            command, env=os.environ | disk.environment, stdout=file, stderr=file
+        )
 
 
 def _has_formed(cluster: Cluster) -> bool:

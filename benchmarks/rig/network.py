@@ -1,6 +1,10 @@
 """A private network, in which each node has its own link to one switch."""
 
+import os
+import signal
 import subprocess
+import sys
+import tempfile
 from ipaddress import IPv4Network
 from pathlib import Path
 
@@ -8,6 +12,16 @@ from pathlib import Path
 ISOLATE = ["unshare", "--map-root-user", "--net", "--pid", "--kill-child", "--mount-proc"]
 #: These addresses are reserved for benchmarks.
 SUBNET = IPv4Network("198.18.0.0/15")
+
+
+def isolate() -> None:
+    """Runs this command again in namespaces and a folder of its own, and returns only there."""
+    if "RIG_ISOLATED" in os.environ:
+        return
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with tempfile.TemporaryDirectory(prefix="rig-") as folder:
+        command = [*ISOLATE, sys.executable, *sys.orig_argv[1:]]
+        sys.exit(subprocess.call(command, env=os.environ | {"TMPDIR": folder, "RIG_ISOLATED": "1"}))
 
 
 def _run(line: str) -> bytes:
@@ -42,7 +56,7 @@ class Link:
 
 
 def lay_links(count: int) -> list[Link]:
-    """Builds the network. Call it only under `ISOLATE`."""
+    """Builds the network. Call it only after `isolate`."""
     # `ip` keeps the names of namespaces here.
     _run("mount -t tmpfs tmpfs /run")
     _run("ip link add switch up type bridge")

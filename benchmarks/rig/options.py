@@ -22,6 +22,8 @@ MOST_RUNNING = 0.75
 DAY = "day"
 #: Reads of the source, the loss of two nodes, and the repair.
 UPKEEP = "upkeep"
+#: The repair of two nodes, alone and beside whole-array cumsums.
+REPAIRS = ("repair", "repair-beside")
 #: Shapes, each with its chunks.
 PRESETS = {
     "deep": ("time=256,depth=50,lat=192,lon=320", "time=8"),
@@ -83,7 +85,7 @@ def parse() -> Options:
     add(
         "--jobs",
         nargs="+",
-        choices=[*JOBS, *EVERYDAY_JOBS, *STENCIL_JOBS, *TRAFFIC, DAY, UPKEEP],
+        choices=[*JOBS, *EVERYDAY_JOBS, *STENCIL_JOBS, *TRAFFIC, DAY, UPKEEP, *REPAIRS],
         default=list(MAIN_JOBS),
         help="what to time",
     )

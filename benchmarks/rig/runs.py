@@ -14,7 +14,8 @@ from .everyday import EVERYDAY_JOBS
 from .faults import striking
 from .jobs import JOBS, SHORT_FILL, Job, Json
 from .network import Link
-from .options import DAY, UPKEEP, Options
+from .options import DAY, REPAIRS, UPKEEP, Options
+from .repair import time_repair
 from .speeds import dealing
 from .stencils import STENCIL_JOBS
 from .trace import tracing
@@ -47,6 +48,10 @@ def measure(build: Path, job: str, seed: int, links: list[Link], options: Option
                 figures, details = time_upkeep(cluster, source, seed), source
         elif job in TRAFFIC:
             figures, details = _time_traffic(cluster, source, (job, seed), options), source
+        elif job in REPAIRS:
+            conditions = _conditions(cluster, options)
+            figures = time_repair(cluster, source, job != "repair", conditions, options)
+            details = source
         else:
             jobs = JOBS | EVERYDAY_JOBS | STENCIL_JOBS
             figures, details = _time_job(cluster, source, jobs[job], options)

@@ -9,9 +9,11 @@ mod cost;
 mod data;
 mod day;
 mod limit;
+mod load;
 mod operation;
 mod part;
 mod pieces;
+mod record;
 mod schedule;
 mod space;
 mod traffic;
@@ -55,6 +57,13 @@ enum Command {
         #[command(flatten)]
         data: data::Data,
     },
+    /// Keep up a lab's jobs and reads for a given time, and record how each fared
+    Load {
+        #[command(flatten)]
+        load: load::Options,
+        #[command(flatten)]
+        data: data::Data,
+    },
     /// Compare an output with the sequential reference, or one machine's part of it
     Check(part::Options),
     /// Measure the disks, the network, and the limit of a job on an existing array
@@ -91,6 +100,10 @@ impl Arguments {
             }
             Some(Command::Day { day, data }) => {
                 measure(client, out, data, async |bench| day.run(bench).await).await
+            }
+            Some(Command::Load { load, data }) => {
+                let client = &client.clone().with_retry_timeout(load::PATIENCE);
+                measure(client, out, data, async |bench| load.run(bench).await).await
             }
             Some(Command::Check(part)) => part.run(client, out).await,
             Some(Command::Limit(limit)) => limit.run(client, out).await,

@@ -34,9 +34,9 @@ const CHECKED: usize = 40;
 /// A lab's users, and the arrays that they read.
 pub struct Traffic<'a> {
     bench: &'a Bench<'a>,
-    users: Vec<Client>,
+    pub users: Vec<Client>,
     /// A job's output: the last tenth of the source, filled.
-    earlier: ArrayInfo,
+    pub earlier: ArrayInfo,
     rate: f64,
 }
 
@@ -62,9 +62,8 @@ impl<'a> Traffic<'a> {
         };
         let users = try_join_all((0..USERS).map(user)).await?;
         let schema = Schema::from(&bench.source.schema);
-        let (time, whole) = (schema.time_axis(), bench.whole());
-        let recent = whole.with(time, whole.len(time) * 9 / 10..whole.len(time));
-        let steps = vec![isel(&schema.dims, &recent), Operation::Ffill.step(&schema, false)?];
+        let steps =
+            vec![isel(&schema.dims, &recent(&schema)), Operation::Ffill.step(&schema, false)?];
         let job = bench.client.compute(&bench.source, steps, &bench.name("earlier")).await?;
         Ok(Self { bench, users, earlier: committed(&job)?.clone(), rate })
     }
@@ -104,7 +103,7 @@ impl<'a> Traffic<'a> {
         self.submit(self.arrivals(count), std::future::pending()).await
     }
 
-    fn schedule(&self) -> Schedule {
+    pub fn schedule(&self) -> Schedule {
         let Bench { source, seed, .. } = self.bench;
         Schedule::new(&Schema::from(&source.schema), &self.earlier.schema.shape, self.rate, *seed)
     }
@@ -112,6 +111,28 @@ impl<'a> Traffic<'a> {
     fn work(&self, arrival: &Arrival) -> Result<(&ArrayInfo, Step)> {
         let source = if arrival.is_on_earlier { &self.earlier } else { &self.bench.source };
         Ok((source, arrival.operation.step(&Schema::from(&source.schema), false)?))
+    }
+
+    /// The job for an arrival, which is the day's `number`th.
+    pub fn request(&self, arrival: &Arrival, number: usize) -> Result<Submit> {
+        let (source, step) = self.work(arrival)?;
+        let steps = vec![isel(&source.schema.dims, &arrival.window), step];
+        Ok(without_reuse(source, steps, &self.bench.name(format_args!("job-{number}"))))
+    }
+
+    /// Compares an arrival's output with the reference.
+    pub async fn check(&self, arrival: &Arrival, output: &ArrayInfo) -> Result<f64> {
+        let (source, step) = self.work(arrival)?;
+        let check = Check { source, window: &arrival.window, step: &step, output };
+        check.run(self.bench.client, self.bench.coverage).await
+    }
+
+    /// The same for the earlier output.
+    pub async fn check_earlier(&self) -> Result<f64> {
+        let (source, schema) = (&self.bench.source, Schema::from(&self.bench.source.schema));
+        let (window, step) = (&recent(&schema), &Operation::Ffill.step(&schema, false)?);
+        let check = Check { source, window, step, output: &self.earlier };
+        check.run(self.bench.client, self.bench.coverage).await
     }
 
     async fn submit(
@@ -122,10 +143,7 @@ impl<'a> Traffic<'a> {
         let (start, mut until) = (Instant::now(), pin!(until));
         let (room, mut tasks) = (Arc::new(Semaphore::new(IN_FLIGHT)), tokio::task::JoinSet::new());
         for (number, arrival) in arrivals.enumerate() {
-            let ((source, step), due) = (self.work(&arrival)?, start + arrival.at);
-            let steps = vec![isel(&source.schema.dims, &arrival.window), step];
-            let request =
-                without_reuse(source, steps, &self.bench.name(format_args!("job-{number}")));
+            let (request, due) = (self.request(&arrival, number)?, start + arrival.at);
             tokio::select! {
                 biased;
                 () = &mut until => break,
@@ -145,9 +163,7 @@ impl<'a> Traffic<'a> {
         let checked = if self.bench.coverage == Coverage::None { 0 } else { CHECKED };
         let sample = fastrand::choose_multiple(outputs, checked);
         for &(arrival, output) in &sample {
-            let (source, step) = self.work(arrival)?;
-            let check = Check { source, window: &arrival.window, step: &step, output };
-            check.run(self.bench.client, self.bench.coverage).await?;
+            self.check(arrival, output).await?;
         }
         purge_all(self.bench.client, &self.bench.name("job-")).await?;
         let waits = |small| {
@@ -175,6 +191,12 @@ async fn one(user: &Client, request: &Submit, room: &Semaphore, due: Instant) ->
     let ended = ended.map_err(|_| format!("a job took over {LONGEST_WAIT:?}"))?;
     let output = ended.and_then(|job| committed(&job).cloned()).map_err(|error| error.message)?;
     Ok((due.elapsed(), output))
+}
+
+/// The last tenth of an array.
+fn recent(schema: &Schema) -> Region {
+    let (time, whole) = (schema.time_axis(), Region::of_shape(&schema.region.shape()));
+    whole.with(time, whole.len(time) * 9 / 10..whole.len(time))
 }
 
 fn isel(dims: &[String], window: &Region) -> Step {
