@@ -1,6 +1,6 @@
 //! Running one stage: sending each worker its assignment, and hearing its reports.
 //!
-//! An assignment is a long poll. It lists all of a worker's tasks, and the worker answers with a
+//! An assignment is a long poll. It lists a worker's new tasks, and the worker answers with a
 //! report once it has news or has held the call for a while. The driver then sends it again. The
 //! [`Tally`] decides what the tasks are; this module only moves messages.
 
@@ -407,7 +407,7 @@ impl Polling<'_> {
             let assignment = Assignment {
                 run: self.run,
                 setup: poll.seen.is_none().then(setup),
-                tasks: self.tally.tasks(peer.id),
+                tasks: self.tally.new_tasks(peer.id),
                 standings: self.tally.standings(peer.id),
                 seen: poll.seen,
                 hold: if must_answer_at_once { Duration::ZERO } else { hold },

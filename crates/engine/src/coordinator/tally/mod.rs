@@ -21,6 +21,8 @@ mod backlogs;
 mod containment;
 mod forecast;
 mod headway;
+#[cfg(test)]
+mod large;
 mod links;
 mod losers;
 mod rates;
@@ -80,6 +82,8 @@ struct Task {
     progress: ShardProgress,
     /// Whether another node has been given its work, since that would finish sooner.
     is_aside: bool,
+    /// Whether the node's last report listed it.
+    is_known: bool,
 }
 
 impl Task {
@@ -281,17 +285,34 @@ impl<'a> Tally<'a> {
         let Shard { tasks, stopped, .. } = self.shard(index);
         stopped.remove(&peer.id);
         let failure = tasks.remove(&peer.id).and_then(|task| task.failure);
-        let (progress, is_aside) = Default::default();
-        tasks.insert(peer.id, Task { number, order, state, since, failure, progress, is_aside });
+        let (progress, is_aside, is_known) = Default::default();
+        let task = Task { number, order, state, since, failure, progress, is_aside, is_known };
+        tasks.insert(peer.id, task);
     }
 
-    pub fn tasks(&self, node: NodeId) -> BTreeMap<u32, (TaskNumber, ShardTask)> {
+    /// The tasks that a node has yet to acknowledge. An upload's list every brick, so they are not repeated.
+    pub fn new_tasks(&self, node: NodeId) -> BTreeMap<u32, (TaskNumber, ShardTask)> {
+        let is_new =
+            |index: &u32| self.shards[index].tasks.get(&node).is_none_or(|it| !it.is_known);
+        self.tasks_at(node, self.shards_of(node).into_iter().filter(is_new))
+    }
+
+    #[cfg(test)]
+    fn tasks(&self, node: NodeId) -> BTreeMap<u32, (TaskNumber, ShardTask)> {
+        self.tasks_at(node, self.shards_of(node).into_iter())
+    }
+
+    fn tasks_at(
+        &self,
+        node: NodeId,
+        shards: impl Iterator<Item = u32>,
+    ) -> BTreeMap<u32, (TaskNumber, ShardTask)> {
         let task = |index| {
             let Shard { tasks, stopped, .. } = &self.shards[&index];
             let task = tasks.get(&node).map(|it| (it.number, it.order.clone()));
             (index, task.unwrap_or_else(|| (stopped[&node], ShardTask::Stop)))
         };
-        self.shards_of(node).into_iter().map(task).collect()
+        shards.map(task).collect()
     }
 
     /// What each of a node's tasks is to wait for. The voters of a stripe keep step, so they never wait.
@@ -328,6 +349,7 @@ impl<'a> Tally<'a> {
             let shard = self.shards.get_mut(&index).expect("the shard is the stage's");
             let Some(task) = shard.tasks.get_mut(&node) else { continue };
             let state = report.tasks.get(&index).filter(|(number, _)| *number >= task.number);
+            task.is_known = state.is_some();
             let state = match state {
                 None => TaskState::Working,
                 // The task came just as the one before it was stopping.
@@ -388,7 +410,10 @@ impl<'a> Tally<'a> {
     /// The node has lost its memory of the run, and with it its receipts. Its votes stand.
     pub fn forget(&mut self, node: NodeId) {
         for index in self.shards_of(node) {
-            self.shard(index).tasks.entry(node).and_modify(|task| task.state = TaskState::Working);
+            self.shard(index)
+                .tasks
+                .entry(node)
+                .and_modify(|task| (task.state, task.is_known) = (TaskState::Working, false));
             self.count_receipts(index);
             self.review_stripe(index);
         }

@@ -105,6 +105,20 @@ fn a_stage_ends_with_the_third_receipt() {
 }
 
 #[test]
+fn a_task_is_sent_only_while_its_node_may_not_have_it() {
+    let mut tally = tally(Instant::now());
+    let unsent = |tally: &Tally| tally.new_tasks(NodeId(0)).len();
+    assert_eq!(unsent(&tally), 1);
+    tally.hear(0, TaskState::Working);
+    assert_eq!(unsent(&tally), 0);
+    tally.forget(NodeId(0));
+    assert_eq!(unsent(&tally), 1);
+    tally.hear(0, TaskState::Working);
+    assert!(tally.report(NodeId(0), &Report::default(), tally.started).is_ok());
+    assert_eq!(unsent(&tally), 1);
+}
+
+#[test]
 fn further_nodes_settle_a_dispute_and_replace_its_losers() {
     for (second, losers) in [("right", 1), ("wrong", 2)] {
         let mut tally = tally(Instant::now());

@@ -53,7 +53,12 @@ impl Tally<'_> {
     fn decide(&self, shard: &Shard) -> Decision<Outline> {
         // An upload's client gave the hashes of its bricks.
         if let ShardTask::Gather(manifest) = &shard.plan.task {
-            return Decision::Agreed(Outline { manifest: manifest.hash(), balance: 0 });
+            return match shard.decision {
+                Decision::Pending => {
+                    Decision::Agreed(Outline { manifest: manifest.hash(), balance: 0 })
+                }
+                hashed => hashed,
+            };
         }
         let Shard { ballot, tasks, .. } = shard;
         if let Some(outline) = ballot.winner() {
