@@ -75,6 +75,10 @@ impl Engine {
                 reply(call, |call| forward_question(&self.local.peers, call)).await
             }
             Message::GetDigest(call) => reply(call, |call| self.witnesses.answer(call)).await,
+            Message::GetTiles(call) if call.errand.is_some() => {
+                // It takes no room for replies, since the nodes that it waits for need theirs.
+                reply(call, |call| serve::rebuilt(&self.local, call)).await
+            }
             Message::GetTiles(call) => {
                 // Kept until the reply has left, or a crowd of readers would fill the outboxes.
                 let room = self.local.memory.replies.reserve(BATCH_BYTES).await;

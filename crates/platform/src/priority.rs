@@ -4,7 +4,7 @@
 //! Time is shared evenly between users, and then between each user's jobs. The priority decides the
 //! rest:
 //!
-//! | | A large job, or background work | A medium job | A small job |
+//! | | A large job, or background work | A medium job, or urgent repair | A small job |
 //! |---|---|---|---|
 //! | Cores | Threads that the kernel lets others interrupt | The same, with sixteen shares | Threads of its own |
 //! | Disk | Pauses for a medium job, and during a priority window | Pauses during a window | Starts at once |
@@ -32,11 +32,11 @@ use crate::Workers;
 /// The class of a piece of work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Priority {
-    /// The work of a large job, or background work such as repair.
+    /// The work of a large job, or background work such as a move.
     Large,
     /// A large job's work that other nodes are waiting for. It goes ahead of the rest of its job.
     LargeAwaited,
-    /// The work of a job that has far less to do on this node than another has left.
+    /// The work of a job that has far less to do on this node than another has left, or an urgent repair.
     Medium,
     /// A medium job's work that other nodes are waiting for.
     MediumAwaited,

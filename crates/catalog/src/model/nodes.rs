@@ -107,6 +107,8 @@ pub struct HeldSet {
     pub replica_state: ReplicaState,
     /// The fewest further losses that would lose its shards. The lowest is the most endangered.
     pub safe_copies: u32,
+    /// Whether this node's copy is missing, and no copy that any node is filling matters more.
+    pub is_urgent: bool,
     /// Whether this node must read the bricks that it has already, before it vouches for them. Another node
     /// will delete its copies on that word, or this one has restarted since it reported damage.
     pub must_read: bool,

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use halocline_core::{JobId, NodeId};
+use halocline_core::{Digest, JobId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::{State, sets::ReplicaSetRecord};
@@ -43,6 +43,22 @@ impl State {
         }
     }
 
+    /// Of the nodes that are filling a set or its stripe, the one that goes first, and its place. One copy
+    /// gives back a margin, and is made sooner if the others leave it the disks that they all read.
+    fn rescuer(
+        &self,
+        id: ReplicaSetId,
+        silent: &BTreeSet<NodeId>,
+    ) -> Option<(ReplicaSetId, NodeId)> {
+        let places = self.sets[&id].stripe.iter().copied().chain([id]);
+        let fillers = places
+            .flat_map(|at| self.sets[&at].with(ReplicaState::Filling).map(move |node| (at, node)));
+        // The hash spreads the first copies over the nodes.
+        let rank =
+            |it: &(ReplicaSetId, NodeId)| (self.sets[&it.0].has_parity(), Digest::of_value(it));
+        fillers.filter(|(_, node)| !silent.contains(node)).min_by_key(rank)
+    }
+
     pub fn holdings(&self, id: NodeId, inquiry: &Inquiry, silent: &BTreeSet<NodeId>) -> Holdings {
         let (node, asked) = (self.nodes.get(&id), || inquiry.jobs.iter().copied());
         let discarded =
@@ -60,6 +76,13 @@ impl State {
             found.into_iter().map(describe).unzip()
         };
         let early = std::cell::LazyCell::new(|| self.early_receipts(id));
+        let is_any_on_the_brink = std::cell::LazyCell::new(|| {
+            let has_no_margin = |at: &&ReplicaSetId| self.safe_copies(&self.sets[at], silent) == 1;
+            self.unsettled
+                .iter()
+                .filter(has_no_margin)
+                .any(|&at| self.rescuer(at, silent).is_some())
+        });
         let held = |&at: &ReplicaSetId| {
             let set = &self.sets[&at];
             let others = set.sources().filter(|&other| other != id);
@@ -70,11 +93,18 @@ impl State {
             // A partial list is for reporting losses, which it must still do.
             let is_proving = only.is_none() && set.proving() == Some(id);
             let is_filling = set.replicas[&id] == ReplicaState::Filling;
+            let safe_copies = self.safe_copies(set, silent);
+            let is_urgent = || match safe_copies {
+                0 => true,
+                1 => self.rescuer(at, silent) == Some((at, id)),
+                _ => !*is_any_on_the_brink,
+            };
             HeldSet {
                 id: at,
                 epoch: set.epoch,
                 replica_state: if is_proving { ReplicaState::Arriving } else { set.replicas[&id] },
-                safe_copies: self.safe_copies(set, silent),
+                safe_copies,
+                is_urgent: is_filling && only.is_none() && is_urgent(),
                 must_read: is_proving || self.must_read(set, id),
                 is_returning: set.target.is_some()
                     && set.replicas[&id] == ReplicaState::Arriving

@@ -27,6 +27,11 @@ impl ReplicaSetRecord {
         self.is_striped() && !self.is_tripled
     }
 
+    /// Whether its oldest shard is a parity, which one node must fold from all the rest of its stripe.
+    pub(super) fn has_parity(&self) -> bool {
+        self.shards.iter().next().is_some_and(|shard| Stripe::is_parity(shard.index))
+    }
+
     /// The members that it should have, in a cluster that keeps so many copies.
     pub(super) fn size(&self, copies: u32) -> u32 {
         if self.is_single() { 1 } else { copies }

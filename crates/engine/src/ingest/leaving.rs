@@ -13,7 +13,7 @@ use halocline_core::{
 use tokio::time::{Instant, sleep};
 
 use super::upload::all_but_laggards;
-use crate::{ingest::Ingest, replicator::REPAIR_USER, wire::Take};
+use crate::{ingest::Ingest, local::REPAIR_USER, wire::Take};
 
 /// How often a draining node asks which jobs hold it up.
 const POLL: Duration = Duration::from_secs(5);

@@ -144,6 +144,9 @@ pub async fn insist<T, F: Future<Output = Result<T>>>(ask: impl Fn() -> F) -> Re
     }
 }
 
+/// Repair shares each node's time with the users, as one more of them.
+pub const REPAIR_USER: u64 = 0;
+
 /// The number under which a user's work shares each node's time.
 pub fn user_number(user: &str) -> u64 {
     Digest::of(user.as_bytes()).number() as u64

@@ -38,10 +38,8 @@ use tokio::{
 };
 pub use verify::Verification;
 
-use crate::local::{LocalNode, errand};
+use crate::local::{LocalNode, REPAIR_USER, errand};
 
-/// Repair shares each node's time with the users, as one more of them.
-pub(crate) const REPAIR_USER: u64 = 0;
 const BETWEEN_PASSES: Duration = Duration::from_millis(50);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A pass deletes for this long whatever happens, so that a repair which keeps failing cannot stop it.

@@ -2,12 +2,16 @@
 //!
 //! They form one queue: the most endangered set first, and in each set the oldest version first, except
 //! that shards which have failed go last. Bricks start in that order, as fast as a budget of bytes allows.
+//!
+//! The catalog says which sets are [urgent](HeldSet::is_urgent). Their copies go ahead of large jobs, here
+//! and at the nodes that send them, and have slices of time to themselves.
 
 use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::ready, stream};
 use halocline_catalog::{HeldSet, ReplicaSetId, ReplicaState};
 use halocline_core::{Digest, Error, ErrorKind, Result, ShardId, Stripe, ensure};
+use halocline_platform::{Account, Priority, Share};
 use halocline_store::{Entry, Manifest, Store};
 use tokio::{
     sync::{Mutex, MutexGuard},
@@ -21,17 +25,22 @@ use super::{
     state::{RepairState, Restorers},
 };
 use crate::{
-    local::{Budget, KeyLocks, errand},
+    local::{Budget, KeyLocks},
     replicator::Replicator,
     source::Source,
 };
 
 /// Filling stops for a new snapshot after this long, so that it hears of sets in more danger.
 const REPAIR_SLICE: Duration = Duration::from_secs(3);
+/// A shard of many bricks is broken off after this long, and goes on from there in a later slice.
+const LONGEST_SLICE: Duration = Duration::from_secs(15);
 /// How long shards that come back from substitutes give way to large jobs.
 const RETURN_PATIENCE: Duration = Duration::from_secs(600);
-/// Repair leaves most of the memory and the network to jobs, and copies three large bricks at once.
-const BUDGET_BYTES: u64 = 3 * LARGE_BRICK_BYTES;
+/// A move leaves most of the memory and the network to jobs, and copies so many large bricks at once.
+const BRICKS: u64 = 3;
+/// Urgent repair copies so many, or one for each core if that is more.
+const URGENT_BRICKS: u64 = 6;
+const BUDGET_BYTES: u64 = BRICKS * LARGE_BRICK_BYTES;
 /// A brick streams, so a larger one takes no more of the budget.
 const LARGE_BRICK_BYTES: u64 = 4 << 20;
 /// A small brick's time goes in waiting for syncs. Clients wait for many at once, so repair must
@@ -89,7 +98,9 @@ impl Replicator {
         state.returning_since = returning_since.map(|now| state.returning_since.unwrap_or(now));
         due.retain(|set| !self.must_give_way(set, state.returning_since));
         let (began, mut filled, mut should_pass_on) = (Instant::now(), Vec::new(), false);
-        let outcomes = self.fill(&due, state).await;
+        // The catalog then hears at once that the urgent ones are filled.
+        let first = due.chunk_by(|one, next| one.is_urgent == next.is_urgent).next();
+        let outcomes = self.fill(first.unwrap_or_default(), state).await;
         let mut left = if due.len() < filling.len() { Left::Setbacks } else { Left::Nothing };
         for set in due {
             match outcomes.get(&set.id) {
@@ -161,15 +172,23 @@ impl Replicator {
     ) -> BTreeMap<ReplicaSetId, Option<Error>> {
         let RepairState { whole, suspect, restorers, setbacks, returning_since, .. } = state;
         let returning_since = *returning_since;
-        let account = errand(REPAIR_USER);
+        let (priority, bricks) = match sets.iter().any(|set| set.is_urgent) {
+            true => (Priority::Medium, URGENT_BRICKS.max(self.local.workers().cores() as u64)),
+            false => (Priority::Large, BRICKS),
+        };
+        let account = Account::new(Share::outside_jobs(REPAIR_USER).with(priority));
+        let restorers = restorers.get_or_insert_with(|| Restorers {
+            of_copies: Restorer::new(&self.local, &account, true),
+            of_places: Restorer::new(&self.local, &account, true).for_places(),
+        });
+        restorers.of_copies.set_priority(priority);
+        restorers.of_places.set_priority(priority);
         let queue = Queue {
             replicator: self,
-            restorers: restorers.get_or_insert_with(|| Restorers {
-                of_copies: Restorer::new(&self.local, &account, true),
-                of_places: Restorer::new(&self.local, &account, true).for_places(),
-            }),
+            restorers,
+            account: &account,
             head: Mutex::default(),
-            budget: Budget::new(BUDGET_BYTES),
+            budget: Budget::new(bricks * LARGE_BRICK_BYTES),
             locks: KeyLocks::default(),
             lines: Default::default(),
         };
@@ -183,7 +202,8 @@ impl Replicator {
             let HeldSet { id, others, shards, sizes, is_striped, .. } = sets[rank];
             let ((shard, hash), bytes) = (shards[place], sizes[place]);
             let source = Source::new(&self.local, shard, others, &account)
-                .striped(*is_striped && !Stripe::is_parity(shard.index));
+                .striped(*is_striped && !Stripe::is_parity(shard.index))
+                .spread();
             let (is_suspect, is_striped) = (suspect.contains(&shard), *is_striped);
             let it = Lacking { set: *id, shard, source, bytes, is_suspect, is_striped };
             async move { (it.source.manifest(hash).await, it) }
@@ -195,7 +215,8 @@ impl Replicator {
             let may_start = |_: &Head| !self.must_give_way(set, returning_since);
             let mut result = match &manifest {
                 Ok(manifest) => {
-                    queue.repair(queue.reach_head().await.filter(may_start)?, &it, manifest).await
+                    let head = queue.reach_head().await.filter(may_start)?;
+                    queue.repair(head, &it, manifest).await.transpose()?
                 }
                 Err(error) => Err(error.clone()),
             };
@@ -229,6 +250,7 @@ impl Replicator {
 struct Queue<'a> {
     replicator: &'a Replicator,
     restorers: &'a Restorers,
+    account: &'a Account,
     /// Held by the shard whose bricks are being started. It has the time at which the first one began.
     head: Mutex<Option<Instant>>,
     budget: Budget,
@@ -251,18 +273,24 @@ impl Queue<'_> {
         if lacking.is_striped { &self.restorers.of_places } else { &self.restorers.of_copies }
     }
 
-    /// Makes a parity shard again. That fetches all of its stripe, so it takes the whole budget.
+    /// Makes a parity shard again. That fetches all of its stripe, so it counts as several bricks.
     async fn refold(&self, shard: ShardId, known: Option<Manifest>) -> Result<()> {
-        let (local, account) = (&self.replicator.local, errand(REPAIR_USER));
+        let (local, account) = (&self.replicator.local, self.account);
         let _room = self.budget.reserve(BUDGET_BYTES).await;
-        let manifest = refold(local, shard, known, &self.restorers.of_places, &account).await;
+        let manifest = refold(local, shard, known, &self.restorers.of_places, account).await;
         if manifest.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt) {
             self.replicator.check_members(shard).await?;
         }
-        local.store.seal(shard, &manifest?, &account).await
+        local.store.seal(shard, &manifest?, account).await
     }
 
-    async fn repair(&self, head: Head<'_>, lacking: &Lacking, manifest: &Manifest) -> Result<()> {
+    /// None if the shard was broken off.
+    async fn repair(
+        &self,
+        head: Head<'_>,
+        lacking: &Lacking,
+        manifest: &Manifest,
+    ) -> Result<Option<()>> {
         let (Replicator { local, alarms, .. }, shard) = (self.replicator, lacking.shard);
         let entries = Vec::from_iter(manifest.0.values().copied());
         // Versions share files only on one disk, and the earlier may still be on its way.
@@ -272,20 +300,28 @@ impl Queue<'_> {
             local.store.keep_beside(shard, *self.lines.lock().entry(key).or_insert(shard));
         }
         let bytes = lacking.bytes / entries.len().max(1) as u64;
-        let started = stream::unfold((entries.into_iter(), head), |(mut rest, head)| async move {
-            let entry = rest.next()?;
+        // It stops only after a brick that it lacked, so that every slice gets further.
+        let start = (entries.into_iter(), head, false);
+        let started = stream::unfold(start, |(mut rest, head, was_new)| async move {
+            let is_over = head.is_some_and(|began| began.elapsed() > LONGEST_SLICE);
+            let entry = rest.next().filter(|_| !(was_new && is_over))?;
+            let is_new = !local.store.has(shard, entry);
             let room = self.budget.reserve(bytes.clamp(SMALL_BRICK_BYTES, LARGE_BRICK_BYTES)).await;
             Some((
                 self.restore(lacking, entry, rest.len() == 0).inspect(|_| drop(room)),
-                (rest, head),
+                (rest, head, is_new),
             ))
         });
         // One brick that nobody has must not keep the rest from being copied.
         let results: Vec<_> = started.buffer_unordered(usize::MAX).collect().boxed().await;
+        let is_broken_off = results.len() < manifest.0.len();
         if let Some(error) = results.into_iter().filter_map(Result::err).fold(None, worse) {
             return Err(error);
         }
-        local.store.seal(shard, manifest, &errand(REPAIR_USER)).await?;
+        if is_broken_off {
+            return Ok(None);
+        }
+        local.store.seal(shard, manifest, self.account).await?;
         // Readers that came before the copy was whole raised alarms, which are now answered. But
         // an alarm may be newer than this slice, so it stands if any brick was trusted unread.
         let is_checked =
@@ -294,7 +330,7 @@ impl Queue<'_> {
         if is_checked && local.store.check_has(shard, manifest.0.values()).is_ok() {
             damaged.remove(&shard);
         }
-        Ok(())
+        Ok(Some(()))
     }
 
     async fn restore(&self, lacking: &Lacking, entry: Entry, is_last: bool) -> Result<()> {
@@ -319,7 +355,7 @@ impl Queue<'_> {
     async fn make_fit(&self, shard: ShardId, entry: Entry) -> Result<()> {
         let local = &self.replicator.local;
         if fit(local, shard, entry).await? == Fit::Misfit {
-            let source = Source::rebuilt(local, shard, &errand(REPAIR_USER));
+            let source = Source::rebuilt(local, shard, self.account);
             self.restorers.of_places.restore(&source, entry, shard).await?;
             let is_covered = fit(local, shard, entry).await? == Fit::Covered;
             ensure!(is_covered, Corrupt, "a brick does not fit its parity");

@@ -5,7 +5,7 @@
 use std::{cmp::Reverse, collections::BTreeSet};
 
 use halocline_core::{ErrorKind, Result, ShardId, Stripe};
-use halocline_platform::Account;
+use halocline_platform::{Account, Priority};
 use halocline_store::{Brick, Buffer, Contents, Entry, Inheritance, Store, parity::StoredForm};
 use parking_lot::Mutex;
 
@@ -50,6 +50,11 @@ impl Restorer {
     /// The same for one brick, whose rim is to be cut if it is copied.
     pub fn with_rim(self, rim: Option<RimOrder>) -> Self {
         Self { rim, ..self }
+    }
+
+    /// Has it do its further work in another class.
+    pub fn set_priority(&mut self, priority: Priority) {
+        self.account.share.priority = priority;
     }
 
     /// Makes sure that a shard has a brick of a source.

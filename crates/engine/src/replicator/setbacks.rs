@@ -55,7 +55,8 @@ impl Setbacks {
 
     /// The lowest goes first. Sets that keep failing take turns, so that none uses up all the time.
     pub fn rank(&self, set: &HeldSet) -> impl Ord + use<> {
-        (self.may_be_lost(set), set.safe_copies, self.sets.get(&set.id).map(|it| it.tried_at))
+        let tried_at = self.sets.get(&set.id).map(|it| it.tried_at);
+        (self.may_be_lost(set), !set.is_urgent, set.safe_copies, tried_at)
     }
 
     pub fn failed_at(&self, shard: ShardId) -> Option<Instant> {

@@ -6,7 +6,7 @@
 //! The passes of a large job use the [supply], which reads each tile once for all their voters.
 //!
 //! A peer [serves](serve) a run with one turn on a core and some of its memory for replies, and
-//! waits for no other node. So a taker may hold any turn and any other memory while it waits.
+//! waits for no other node, unless it is a proxy. So a taker may hold any turn and any other memory while it waits.
 
 mod lent;
 mod open;
@@ -52,6 +52,8 @@ pub struct Source {
     voters: Option<Voters>,
     /// None unless it may be a member of a stripe.
     rebuilder: Option<Arc<Rebuilder>>,
+    /// Whether the stripe's other places rebuild its tiles for it.
+    is_spread: bool,
     account: Account,
 }
 
@@ -69,6 +71,7 @@ impl Source {
             access: Access::Read,
             voters,
             rebuilder,
+            is_spread: false,
             account,
         }
     }
@@ -86,6 +89,11 @@ impl Source {
     /// Says whether the shard may be a member of a stripe.
     pub fn striped(self, is_striped: bool) -> Self {
         Self { rebuilder: is_striped.then(Arc::default), ..self }
+    }
+
+    /// The same, for one who takes all of it. Rebuilding that here would bring a whole stripe over one link.
+    pub fn spread(self) -> Self {
+        Self { is_spread: true, ..self }
     }
 
     /// Whether its bytes can come only from this node's disk.

@@ -3,7 +3,13 @@
 //! The catalog names each parity's manifest, which names each row, whose index has the hash of every
 //! stored tile. So nothing that is rebuilt is used unchecked.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
 
 use bytes::Bytes;
 use futures::{
@@ -32,7 +38,7 @@ use super::{
 use crate::{
     local::{Peers, RowHead},
     timeouts,
-    wire::{Call, EncodedCells, Named, StoredTile},
+    wire::{Call, EncodedCells, Errand, GetTiles, Named, StoredTile},
 };
 
 /// The rows whose indexes are fetched at once, to rebuild a manifest.
@@ -50,6 +56,8 @@ struct Row {
 pub struct Rebuilder {
     /// A brick's runs come one after another, and share its row.
     latest: Mutex<Option<Arc<Row>>>,
+    /// The runs that it has dealt to proxies.
+    turns: AtomicUsize,
 }
 
 impl Peers {
@@ -115,6 +123,13 @@ fn member(index: &RowIndex, place: usize) -> Result<&Member> {
     member.ok_or_else(|| error!(Corrupt, "a row of parity lacks one of its bricks"))
 }
 
+fn brick_of(run: &Run) -> BrickId {
+    match run.brick {
+        Named::Entry(entry) => entry.key.brick,
+        Named::InManifest { brick, .. } => brick,
+    }
+}
+
 impl Rebuilder {
     async fn row(&self, source: &Source, brick: BrickId) -> Result<Arc<Row>> {
         let mut latest = self.latest.lock().await;
@@ -171,10 +186,7 @@ impl Rebuilder {
         run: Run,
     ) -> BoxFuture<'a, Result<Vec<StoredTile>>> {
         Box::pin(async move {
-            let brick = match run.brick {
-                Named::Entry(entry) => entry.key.brick,
-                Named::InManifest { brick, .. } => brick,
-            };
+            let brick = brick_of(&run);
             let row = self.row(source, brick).await?;
             let contents = &member(&row.head.index, row.places.own)?.contents;
             let touched = contents.tiling.touching(&run.part.region);
@@ -192,6 +204,37 @@ impl Rebuilder {
                 cells: EncodedCells { hash: contents.tile_hash(position), encoded },
             };
             Ok(positions.iter().zip(rebuilt).map(whole).collect())
+        })
+    }
+
+    /// The same, from the node of another place, which has one of the pieces itself. They take turns.
+    pub fn tiles_by_proxy<'a>(
+        &'a self,
+        source: &'a Source,
+        run: Run,
+    ) -> BoxFuture<'a, Result<Vec<StoredTile>>> {
+        Box::pin(async move {
+            let (Source { local, account, .. }, turn) = (source, self.turns.fetch_add(1, Relaxed));
+            let row = self.row(source, brick_of(&run)).await?;
+            let is_sound = |node: &&Peer| {
+                local.catalog.hears(node.id)
+                    && !local.peers.is_slow(node.id)
+                    && !local.peers.is_silent(node, timeouts::HEDGE_SILENCE)
+            };
+            let places = row.places.nodes().filter_map(|(nodes, _)| nodes.first());
+            let proxies = Vec::from_iter(places.filter(is_sound));
+            if let Some(&proxy) = proxies.get(turn % proxies.len().max(1)) {
+                let errand =
+                    Errand { holders: Vec::new(), dtype: run.dtype, tiling: run.part.clone() };
+                let call = GetTiles { errand: Some(errand), ..source.call_for(&run, false) };
+                // A late reply is waited for. This node's link may be why, and rebuilding would add to that.
+                tokio::select! {
+                    biased;
+                    sent = local.peers.call(proxy, &call, Some(account)) => if sent.is_ok() { return sent },
+                    () = local.peers.slowness(proxy.id) => {}
+                }
+            }
+            self.tiles(source, run).await
         })
     }
 

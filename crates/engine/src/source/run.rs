@@ -3,7 +3,7 @@
 use halocline_core::{Counter, DType, Result, TILE_CELLS, Tiling, ensure, error};
 use halocline_store::Buffer;
 
-use super::{Source, serve::read_tiles};
+use super::{Rebuilder, Source, serve::read_tiles};
 use crate::{
     Witnesses,
     wire::{BATCH_TILES, GetTiles, Named, StoredTile},
@@ -159,8 +159,13 @@ impl Source {
     /// Has a peer send a run.
     pub(super) async fn fetch(&self, run: &Run, must_check: bool) -> Result<Vec<StoredTile>> {
         let call = self.call_for(run, must_check);
+        // What a proxy has got wrong is asked for again with a check, and then rebuilt here.
+        let rebuild = match self.is_spread && !must_check {
+            true => Rebuilder::tiles_by_proxy,
+            false => Rebuilder::tiles,
+        };
         let wanted = run.clone();
-        let sent = self.ask_or_rebuild(&call, |it, of| it.tiles(of, wanted)).await?;
+        let sent = self.ask_or_rebuild(&call, move |it, of| rebuild(it, of, wanted)).await?;
         ensure!(
             run.is_covered_by(&sent),
             Corrupt,
@@ -171,9 +176,10 @@ impl Source {
         Ok(sent)
     }
 
-    fn call_for(&self, run: &Run, must_check: bool) -> GetTiles {
+    pub(super) fn call_for(&self, run: &Run, must_check: bool) -> GetTiles {
         let (user, shard) = (self.account.share.user, self.shard);
         let (cells, tiles) = (run.part.region.clone(), run.tiles.clone());
-        GetTiles { user, shard, brick: run.brick, cells, tiles, must_check }
+        let (brick, is_urgent) = (run.brick, self.account.priority().is_medium());
+        GetTiles { user, shard, brick, cells, tiles, must_check, is_urgent, errand: None }
     }
 }

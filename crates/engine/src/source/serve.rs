@@ -6,10 +6,12 @@ use halocline_kernels::tile;
 use halocline_platform::{Account, Before, Priority, Share};
 use halocline_store::{Buffer, Contents, Manifest};
 
+use super::{Run, Source};
 use crate::{
-    local::{LocalNode, errand},
+    local::{LocalNode, REPAIR_USER, errand},
     wire::{
-        EncodedCells, GetContents, GetManifest, GetShard, GetTiles, Named, StoredTile, WholeShard,
+        EncodedCells, Errand, GetContents, GetManifest, GetShard, GetTiles, Named, StoredTile,
+        WholeShard,
     },
 };
 
@@ -24,13 +26,57 @@ pub async fn contents(local: &LocalNode, call: GetContents) -> Result<Contents> 
 }
 
 pub async fn tiles(local: &LocalNode, call: GetTiles) -> Result<Vec<StoredTile>> {
+    let (node, account, compress) = (local.clone(), account_for(&call), local.settings.compress);
+    let share = account.share;
     // Only one who takes all of a brick knows its entry.
     if matches!(call.brick, Named::Entry(_)) {
-        local.workers().give_way(Priority::Large, Before::Copying).await;
+        local.workers().give_way(share.priority, Before::Copying).await;
     }
-    let (node, account, compress) = (local.clone(), errand(call.user), local.settings.compress);
-    let share = account.share;
+    if let Some(tiles) = read_in_queue(local, &call, &account).await {
+        return Ok(tiles);
+    }
     local.workers().compute(share, move || read_tiles(&node, call, compress, &account)).await
+}
+
+/// Rebuilds the tiles of a call that has an errand. That waits for other nodes' replies.
+pub async fn rebuilt(local: &LocalNode, call: GetTiles) -> Result<Vec<StoredTile>> {
+    let (account, GetTiles { shard, brick, tiles, errand, .. }) = (account_for(&call), call);
+    let Errand { holders, dtype, tiling: part } = errand.expect("it has an errand");
+    let source = Source::new(local, shard, &holders, &account).striped(true);
+    source.fetch(&Run { brick, dtype, part, tiles }, false).await
+}
+
+fn account_for(call: &GetTiles) -> Account {
+    let priority = if call.is_urgent { Priority::Medium } else { Priority::Large };
+    Account::new(Share::outside_jobs(call.user).with(priority))
+}
+
+/// Reads whole tiles for urgent work or a repair in the disk's own queue, where the urgent go first. None
+/// if it is another kind of run, or the read fails. [`read_tiles`] then finds what is wrong.
+async fn read_in_queue(
+    local: &LocalNode,
+    call: &GetTiles,
+    account: &Account,
+) -> Option<Vec<StoredTile>> {
+    if call.must_check || !(call.is_urgent || call.user == REPAIR_USER) {
+        return None;
+    }
+    let (shard, brick, reader) = (call.shard, call.brick, account.clone());
+    let store = local.store.clone();
+    // Its index is read from the disk too.
+    let opening = local.store.at_disk(shard, account.share, 0, move || {
+        let entry = brick.entry(|hash| store.manifest(shard, hash))?;
+        store.brick(shard, entry, &reader).map(|it| it.extents())
+    });
+    let extents = opening.await.ok().filter(|it| it.contents().tiling.region == call.cells)?;
+    let stored =
+        local.store.read_stretch(extents.stretch(&call.tiles, account).ok()?).await.ok()?;
+    let Contents { tiling, tiles: hashes, .. } = extents.contents();
+    let tile = |(&number, encoded): (&u64, Bytes)| StoredTile {
+        region: tiling.tile(&tiling.positions().point(number)),
+        cells: EncodedCells { hash: hashes[number as usize], encoded },
+    };
+    Some(call.tiles.iter().zip(stored).map(tile).collect())
 }
 
 pub async fn shard(local: &LocalNode, call: GetShard) -> Result<WholeShard> {

@@ -163,6 +163,10 @@ calls! {
         tiles: Vec<u64>,
         /// Whether the sender must decode and check them first.
         must_check: bool,
+        /// Whether the asker's work goes ahead of large jobs, as a medium job's and a repair do.
+        is_urgent: bool,
+        /// If so, the sender lacks the brick, and is to rebuild these tiles.
+        errand: Option<Errand>,
     } -> Vec<StoredTile> as stored_tiles, CopyBytesSent;
 
     /// Asks for the stored forms of a stretch's tiles. Their supplier reads them, or does the `errand`,

@@ -45,6 +45,8 @@ pub(super) struct Windows {
     expected_until: Mutex<Option<Instant>>,
     /// The medium jobs' disk tasks that have not ended.
     medium_tasks: AtomicUsize,
+    /// Until when an urgent repair's next task is expected.
+    repairing_until: Mutex<Option<Instant>>,
 }
 
 impl Windows {
@@ -63,6 +65,7 @@ impl Windows {
             opened,
             expected_until,
             medium_tasks,
+            repairing_until: Mutex::default(),
         })
     }
 
@@ -115,11 +118,25 @@ impl Windows {
         self.medium_tasks.fetch_add(1, Relaxed);
     }
 
+    /// Has large work leave a slow disk free for an urgent repair's next task. That waits for other nodes,
+    /// and would otherwise find the disk's queue full again.
+    pub fn expect_repair(&self) {
+        let usual = self.disk_task_time();
+        if usual > QUICK_DISK_TASK {
+            *self.repairing_until.lock() =
+                Some(Instant::now() + LONGEST_WINDOW.min(TASKS_AT_ONCE * usual));
+        }
+    }
+
+    fn has_medium_work(&self) -> bool {
+        self.medium_tasks.load(Relaxed) > 0 || Some(Instant::now()) < *self.repairing_until.lock()
+    }
+
     /// Gives way to more urgent work, runs a disk task, and notes how long that took.
     pub fn run_disk_task(self: &Arc<Self>, priority: Priority, lanes: &Lanes, work: impl FnOnce()) {
         let (windows, usual) = (self.clone(), self.disk_task_time());
         let give_way = move |limit: Duration| {
-            let has_medium = || !priority.is_medium() && windows.medium_tasks.load(Relaxed) > 0;
+            let has_medium = || !priority.is_medium() && windows.has_medium_work();
             let is_wanted = || has_medium() || windows.is_open();
             pauses(Before::DiskTask, limit / DISK_PAUSE_FACTOR, is_wanted).for_each(thread::sleep);
         };

@@ -105,6 +105,9 @@ impl Threads {
         let (windows, is_medium) = (self.windows().clone(), share.priority.is_medium());
         if is_medium {
             windows.expect_medium_task();
+            if share.job == IO_SHARE.job {
+                windows.expect_repair();
+            }
         }
         let lanes = self.disks[disk].lanes[usize::from(is_medium)].clone();
         let pool = if is_medium { &self.disks[disk].medium } else { pool };

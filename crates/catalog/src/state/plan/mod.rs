@@ -16,7 +16,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-use halocline_core::NodeId;
+use halocline_core::{NodeId, Stripe};
 use halocline_platform::Space;
 use loads::Loads;
 pub(super) use loads::share;
@@ -40,6 +40,8 @@ struct Queue<'a> {
     sets: Vec<&'a ReplicaSetRecord>,
     /// The sum of their records' sizes, which is never less than the room that they take.
     bytes: u64,
+    /// About how many bytes must come over its link.
+    traffic: u64,
     /// How much more it can take.
     room: u64,
 }
@@ -57,6 +59,7 @@ impl<'a> Queue<'a> {
     fn push(&mut self, set: &'a ReplicaSetRecord) {
         self.sets.push(set);
         self.bytes += set.bytes;
+        self.traffic += traffic(set);
     }
 }
 
@@ -93,7 +96,7 @@ impl State {
         let queue = |(id, Space { free, total, .. }): (NodeId, Space)| {
             let margin = (total / 16).min(MARGIN_BYTES);
             let room = if cannot_fill(id) { 0 } else { free.saturating_sub(margin) };
-            (id, Queue { sizes, sets: Vec::new(), bytes: 0, room })
+            (id, Queue { sizes, sets: Vec::new(), bytes: 0, traffic: 0, room })
         };
         let (queues, gains) = (disks.into_iter().map(queue).collect(), BTreeMap::new());
         let mut planner =
@@ -156,7 +159,7 @@ impl<'a> Planner<'a> {
             self.unsettled().filter(|(_, set)| set.vacancies(state.copies) > 0).collect();
         short.sort_by_cached_key(|(_, set)| {
             let safe = state.safe_copies_among(set, |node| self.queues.contains_key(node));
-            (safe, set.target.is_some())
+            (safe, set.target.is_some(), Reverse(traffic(set)))
         });
         let senders: BTreeSet<_> = short.iter().flat_map(|(_, set)| set.members()).collect();
         let places =
@@ -170,7 +173,7 @@ impl<'a> Planner<'a> {
                 let is_poor = (state.draining.contains(&node) || state.is_reserved(node), shortage);
                 // A former member that has come back probably has the shards already.
                 let is_strange = (!set.replicas.contains_key(&node), !target.contains(&node));
-                Some((is_poor, crowds, is_strange, queue.bytes, senders.contains(&node)))
+                Some((is_poor, crowds, is_strange, queue.traffic, senders.contains(&node)))
             });
             let is_fit =
                 |to| takes(state, to, &self.queues[&to], set) && !self.crowds(id, None, to);
@@ -367,6 +370,12 @@ impl<'a> Planner<'a> {
             None => Step::Refill { set: id, to },
         });
     }
+}
+
+/// About how many bytes a node takes in to fill an empty place.
+fn traffic(set: &ReplicaSetRecord) -> u64 {
+    let is_folded = set.is_single() && set.has_parity();
+    set.bytes * if is_folded { (set.stripe.len() - Stripe::PARITIES) as u64 } else { 1 }
 }
 
 /// Whether a replica set may be moved to a node.

@@ -168,3 +168,23 @@ fn a_place_that_no_node_is_free_for_gets_three_members() {
     committed(state.commit_on(&job, &[[1, 2, 3]]));
     assert_eq!(state.replica_set_count(), 9);
 }
+
+#[test]
+fn one_copy_of_what_has_no_margin_goes_ahead_of_all_other_repair() {
+    let mut state = cluster(12);
+    let striped = state.stripe("a", &[1, 2, 3, 4, 5, 6]);
+    let copies = state.create("b", &[[1, 3, 4]]);
+    let [member, parity] = [0, 1 << 31].map(|shard| state.set_of(&striped, shard));
+    let other = state.set_of(&copies, 0);
+    [1, 5].into_iter().for_each(|node| state.lose(node));
+    for (set, to) in [(member, 7), (parity, 8), (other, 9)] {
+        state.take_step(Step::Refill { set, to: NodeId(to) });
+    }
+    let urgent = |state: &State, silent: &[u64]| {
+        let sets = |node| state.holdings(NodeId(node), &Inquiry::default(), &ids(silent)).sets;
+        Vec::from_iter((7..=9).filter(|&node| sets(node).iter().any(|set| set.is_urgent)))
+    };
+    assert_eq!((urgent(&state, &[]), urgent(&state, &[7])), (vec![7], vec![8]));
+    state.filled(NodeId(7), member, state.sets[&member].epoch, &[].into());
+    assert_eq!(urgent(&state, &[]), [8, 9]);
+}
