@@ -184,6 +184,28 @@ impl Layout {
         (0..self.cuts.len()).rev().filter(|&axis| axis != self.time_axis)
     }
 
+    /// The two axes of its *map*, which stencils mostly follow: the last two besides time.
+    pub fn map_axes(&self) -> [Option<usize>; 2] {
+        [1, 0].map(|nth| self.minor_axes().nth(nth))
+    }
+
+    /// The rows of bricks in its map, and the bricks in a row.
+    pub fn map_shape(&self) -> [u64; 2] {
+        self.map_axes().map(|axis| axis.map_or(1, |axis| self.counts[axis]))
+    }
+
+    /// A brick's row of the map, and its place in that.
+    pub fn on_map(&self, BrickId(number): BrickId) -> [u64; 2] {
+        let [rows, width] = self.map_shape();
+        [number / width % rows, number % width]
+    }
+
+    /// In how many places on the map the first shard has bricks.
+    pub fn columns_in_a_shard(&self, region: &Region) -> u64 {
+        let numbers = (0..self.positions(region).cells()).step_by(self.shards as usize);
+        BTreeSet::from_iter(numbers.map(|number| self.on_map(BrickId(number)))).len() as u64
+    }
+
     /// The number of the brick at this position in the grid of bricks.
     pub fn brick_at(&self, position: &[u64]) -> BrickId {
         let number = |high, axis: usize| high * self.counts[axis] + position[axis];
@@ -290,9 +312,18 @@ impl Layout {
 
     /// How many of a region's cells each shard has, of those that have any.
     pub fn cells_by_shard(&self, region: &Region) -> BTreeMap<u32, u64> {
+        self.weigh_shards(region, |_| 1)
+    }
+
+    /// The same, where each of a brick's cells has a `weight`.
+    pub fn weigh_shards(
+        &self,
+        region: &Region,
+        weight: impl Fn(BrickId) -> u64,
+    ) -> BTreeMap<u32, u64> {
         let mut shards = vec![0; self.shards as usize];
         self.visit(region, &mut Vec::new(), 1, &mut |brick, cells| {
-            shards[self.shard_of(brick) as usize] += cells;
+            shards[self.shard_of(brick) as usize] += cells * weight(brick);
         });
         (0..).zip(shards).filter(|&(_, cells)| cells > 0).collect()
     }

@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Layout, Region};
 
+/// The unit in which a rim's share of its brick is worked out.
+const PERCENT: u64 = 1 << 32;
+
 /// One end of one axis of a box.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RimSide {
@@ -28,7 +31,10 @@ pub struct Rim(pub Vec<RimSide>);
 
 impl Rim {
     /// Rims add at most this much to all the copies of an array.
-    const MOST_PERCENT: u32 = 12;
+    pub const MOST_PERCENT: u32 = 12;
+    /// Every replica keeps the cells of a rim that is at most this much of its brick. Slices compress
+    /// less well than tiles.
+    const THIN_PERCENT: u64 = 8;
     /// A replica that keeps only hashes adds at most this much to its copy.
     pub const HASHES_PERCENT: u32 = 2;
 
@@ -39,7 +45,6 @@ impl Rim {
 
     /// The rim that is stored with each of an array's bricks. None if it is too thick to be worth that.
     pub fn stored(layout: &Layout, copies: u32) -> Option<Self> {
-        const PERCENT: u64 = 1 << 32;
         let (rim, most) = (Self::of(layout), u64::from(Self::keepers_percent(copies)) * PERCENT);
         (!rim.0.is_empty() && rim.bytes(layout, 100 * PERCENT) <= most).then_some(rim)
     }
@@ -49,6 +54,12 @@ impl Rim {
     pub fn of(layout: &Layout) -> Self {
         let axes = layout.minor_axes().take(2).filter(|&axis| layout.is_cut(axis));
         Self(axes.flat_map(|axis| [false, true].map(|is_end| RimSide { axis, is_end })).collect())
+    }
+
+    /// Whether it is so thin that every replica keeps its cells. A node then needs no message for the
+    /// halo from a brick that it stores.
+    pub fn is_thin(&self, layout: &Layout) -> bool {
+        self.bytes(layout, 100 * PERCENT) <= Self::THIN_PERCENT * PERCENT
     }
 
     /// About what the rims take of bricks of this size.

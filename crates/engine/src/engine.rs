@@ -61,7 +61,7 @@ impl Engine {
         };
         let local = LocalNode::new(platform, settings, catalog, store, totals);
 
-        let coordinator = Coordinator::start(local.clone());
+        let coordinator = Coordinator::start(local.clone(), outside.clone());
         let replicator = Replicator::start(local.clone(), alarms);
         let reader = Reader::new(local.clone());
         let worker =
@@ -134,7 +134,9 @@ impl Engine {
 
     /// About what a version's rims take on all disks, once it has them. None if it never will.
     pub fn rim_bytes(&self, version: &Version) -> Option<u64> {
-        Some(self.local.rim_of(&version.layout)?.bytes(&version.layout, version.stored_bytes))
+        let (layout, copies) = (&version.layout, u64::from(self.local.catalog.copies()));
+        let keepers = if self.local.all_keep_rims(layout) { copies } else { 1 };
+        Some(self.local.rim_of(layout)?.bytes(layout, version.stored_bytes) * keepers)
     }
 
     /// Waits for room for a client's upload or read.

@@ -116,6 +116,7 @@ impl Setup {
             Sharing::Always
         };
         let is_for_rims = rng.get_seed() >= RIM_SEEDS;
+        let keeps_all_rims = rng.get_seed() % 2 == 1;
         let is_for_stripes = rng.get_seed() >= STRIPE_SEEDS;
         let sizes: &[u64] = if is_for_stripes { &[6, 7, 9, 12] } else { &[5, 6, 7, 7, 7, 9] };
         let has_relays = RELAY_SEEDS.contains(&rng.get_seed());
@@ -144,7 +145,11 @@ impl Setup {
                 } else {
                     Settings::default().striping
                 },
-                rims: if is_for_rims { Rims::Always } else { Settings::default().rims },
+                rims: match is_for_rims {
+                    true if keeps_all_rims => Rims::Everywhere,
+                    true => Rims::Always,
+                    false => Settings::default().rims,
+                },
             },
             retention: Duration::from_secs(pick(&[0, 5, 1 << 20])),
             dead_after: Duration::from_secs(pick(&[8, 20, 60])),

@@ -15,6 +15,8 @@ use crate::{Account, Disks, NameUsage, Usage, UserUsage};
 
 /// The first [rules](super::RULES) under which rims are charged.
 const RIMS_SINCE_RULES: u32 = 3;
+/// The first under which every replica keeps a thin one.
+const THIN_RIMS_SINCE_RULES: u32 = 5;
 
 /// What one name adds to the accounts and to the index of expiries.
 struct EntryInTotals {
@@ -64,7 +66,11 @@ impl State {
     pub(super) fn with_rims(&self, bytes: u64, layout: &Layout, is_computed: bool) -> u64 {
         let rim = Rim::stored(layout, self.copies)
             .filter(|_| !is_computed && self.rules >= RIMS_SINCE_RULES);
-        bytes + rim.map_or(0, |rim| rim.bytes(layout, bytes) / u64::from(self.copies))
+        let share = |rim: Rim| match rim.is_thin(layout) && self.rules >= THIN_RIMS_SINCE_RULES {
+            true => rim.bytes(layout, bytes),
+            false => rim.bytes(layout, bytes) / u64::from(self.copies),
+        };
+        bytes + rim.map_or(0, share)
     }
 
     /// Every change to a name goes through here, which keeps the accounts and deadlines in step.

@@ -32,7 +32,8 @@ impl Coordinator {
     ) -> Result<(Input, Program, Layout, LabelsRef)> {
         let Edit { op, base, written, schema, labels } = edit;
         let program = Program::edit(op, written, schema.clone());
-        let (layout, placement) = self.place(user, &program, Some(&base), reuse).await?;
+        let (layout, placement) =
+            self.place(None, (user, &base.name), &program, Some(&base), reuse).await?;
         let labels = match labels {
             Some(labels) => self.store_labels(user, &labels, &schema, &base.labels.pieces).await?,
             None => base.labels.clone(),

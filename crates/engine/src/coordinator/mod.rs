@@ -20,6 +20,7 @@
 mod arrays;
 mod budget;
 mod costs;
+mod density;
 mod edit;
 mod fan_out;
 mod holders;
@@ -28,6 +29,7 @@ mod job;
 mod lists;
 mod losses;
 mod observers;
+mod patches;
 mod place;
 mod precedent;
 mod protection;
@@ -65,12 +67,13 @@ use self::{
     turns::{Turns, Usher},
     waiting::Waiting,
 };
-use crate::{local::LocalNode, timeouts};
+use crate::{Outside, local::LocalNode, timeouts};
 
 /// Takes jobs, and sees each one that this node is responsible for to its end.
 #[derive(Clone)]
 pub struct Coordinator {
     local: LocalNode,
+    outside: Arc<dyn Outside>,
     /// The jobs that it is driving now.
     jobs: Arc<Mutex<BTreeMap<JobId, JobHandle>>>,
     turns: Arc<Turns>,
@@ -79,9 +82,9 @@ pub struct Coordinator {
 
 impl Coordinator {
     /// Starts to take over the jobs that the catalog hands to this node.
-    pub(crate) fn start(local: LocalNode) -> Self {
+    pub(crate) fn start(local: LocalNode, outside: Arc<dyn Outside>) -> Self {
         let (turns, usher) = (Turns::start(local.clone()), Usher::start());
-        let coordinator = Self { local, jobs: Arc::default(), turns, usher };
+        let coordinator = Self { local, outside, jobs: Arc::default(), turns, usher };
         tokio::spawn(coordinator.clone().take_over_jobs());
         tokio::spawn(coordinator.clone().reopen_idle_uploads());
         coordinator

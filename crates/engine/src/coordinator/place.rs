@@ -6,7 +6,7 @@ use halocline_catalog::{Racks, Sites, Version, placement_key};
 use halocline_core::{Layout, Op, Peer, Placement, Program, Result, Schema, ensure, limits};
 
 use crate::{
-    coordinator::{Coordinator, arrays::with_all_voters, ring},
+    coordinator::{Coordinator, arrays::with_all_voters, density::Density, patches::Patches, ring},
     local::{errand, user_number},
 };
 
@@ -25,25 +25,17 @@ const COARSE_SHARD_BYTES: u64 = 512 << 20;
 /// takes minutes. Past this size it would take too long for an append.
 const OUTGROWN_SHARD_BYTES: Range<u64> = 32 << 30..64 << 30;
 const FAR_MORE_SHARDS: u32 = 4;
+/// An array with less than this on each node is neither sampled nor laid in patches. Its jobs are short.
+const LARGE_BYTES_A_NODE: u64 = 128 << 20;
 
 impl Coordinator {
-    /// Lays out and places a program's output. The shards of an edit's `base` stay where they are.
+    /// Lays out and places the `output` of a program. The shards of an edit's `base` stay where they are.
     /// A job that may `reuse` goes where a failed try at it went, and so finds that one's bricks.
+    /// The layout may be `given`.
     pub(super) async fn place(
         &self,
-        user: &str,
-        program: &Program,
-        base: Option<&Version>,
-        reuse: bool,
-    ) -> Result<(Layout, Placement)> {
-        self.place_in(None, user, program, base, reuse).await
-    }
-
-    /// The same for an output whose layout may be `given`.
-    pub(super) async fn place_in(
-        &self,
         given: Option<Layout>,
-        user: &str,
+        (user, output): (&str, &str),
         program: &Program,
         base: Option<&Version>,
         reuse: bool,
@@ -61,7 +53,7 @@ impl Coordinator {
         let choose =
             |schema: &Schema| choose_layout(schema, alive, self.local.settings.brick_bytes);
         let fits = |(tried, _): &(Layout, _)| given.as_ref().is_none_or(|given| given == tried);
-        let (tried_layout, tried) = last_try.filter(fits).unzip();
+        let (tried_layout, mut tried) = last_try.filter(fits).unzip();
         let layout = given.or(tried_layout).unwrap_or_else(|| match base {
             Some(base) => {
                 let grown = base.layout.clone().grown(&schema, &stage.output, choose);
@@ -83,20 +75,50 @@ impl Coordinator {
             _ => recipe.number() as usize,
         };
         let is_growing = base.is_some();
-        let dealing = self.local.workers().compute(errand(user_number(user)).share, move || {
-            let sizes = match is_growing && !layout.deals_columns() {
+        let share = errand(user_number(user)).share;
+        let mut is_large = schema.bytes() / alive as u64 >= LARGE_BYTES_A_NODE
+            && alive > copies
+            && kept.shards().next().is_none()
+            && tried.is_none();
+        // A sample of changed files could send an import away from the bricks that it can reuse.
+        if is_large
+            && reuse
+            && base.is_none()
+            && matches!(stage.op, Op::Import { .. })
+            && let Ok(earlier) = self.local.catalog.open(output, None).await
+            && earlier.layout == layout
+            && earlier.striped_bytes == 0
+        {
+            tried = Some(self.local.catalog.locate(earlier.cells, None).await?.placement);
+            is_large = false;
+        }
+        let mut density = None;
+        if is_large && !is_growing {
+            let array = (&stage.op, &schema, &layout);
+            density = Box::pin(Density::sample(&self.local, &*self.outside, share, array)).await;
+        }
+        // Without its own copy of a neighbour's rim, a node gains little by storing that neighbour.
+        let suits_patches = is_large && self.local.all_keep_rims(&layout);
+        let dealing = self.local.workers().compute(share, move || {
+            let sizes = match &density {
+                Some(density) => density.by_shard(&layout, &schema.region),
                 // Its shards are counted and not weighed, since it will fill them all alike.
-                true => layout.shards(&schema.region).into_iter().map(|it| (it, 1)).collect(),
-                false => layout.cells_by_shard(&schema.region),
+                None if is_growing && !layout.deals_columns() => {
+                    layout.shards(&schema.region).into_iter().map(|it| (it, 1)).collect()
+                }
+                None => layout.cells_by_shard(&schema.region),
             };
-            let dealer = Dealer { nodes, shares, racks, copies, first };
+            let (array, bytes) = ((&layout, &schema.region), schema.bytes());
+            let patches = suits_patches
+                .then(|| Patches::plan(array, bytes, (alive, copies), density.is_some()));
+            let dealer = Dealer { nodes, shares, racks, copies, first, patches: patches.flatten() };
             (layout, dealer.place(&kept, &tried.unwrap_or_default(), sizes))
         });
         Ok(dealing.await)
     }
 }
 
-fn choose_layout(schema: &Schema, nodes: usize, given_bytes: Option<u64>) -> Layout {
+pub(super) fn choose_layout(schema: &Schema, nodes: usize, given_bytes: Option<u64>) -> Layout {
     let bytes = given_bytes.unwrap_or_else(|| brick_bytes(schema.bytes(), nodes));
     let bytes = bytes.min(limits::BRICK_BYTES);
     let cut = |bytes, shards: usize| {
@@ -144,6 +166,8 @@ struct Dealer {
     copies: usize,
     /// Where on the ring of nodes to begin.
     first: usize,
+    /// Only if no shard has been placed.
+    patches: Option<Patches>,
 }
 
 impl Dealer {
@@ -155,7 +179,7 @@ impl Dealer {
         tried: &Placement,
         mut sizes: BTreeMap<u32, u64>,
     ) -> Placement {
-        let Self { nodes, shares, racks, copies, first } = self;
+        let Self { nodes, shares, racks, copies, first, patches } = self;
         let mut loads = vec![0; nodes.len()];
         let mut load = |replicas: Vec<Peer>, size: u64| {
             let place = |replica: &Peer| nodes.binary_search_by_key(&replica.id, |it| it.id).ok();
@@ -181,7 +205,10 @@ impl Dealer {
             }
             groups.insert(shard, group);
         }
-        let mut dealt = deal(sizes.clone(), loads.clone(), racks, *copies, *first);
+        let mut dealt = match patches {
+            Some(patches) => patches.deal(&sizes, (nodes.len(), *copies), racks, *first),
+            None => deal(sizes.clone(), loads.clone(), racks, *copies, *first),
+        };
         super::shares::relieve(&mut dealt, &sizes, loads, shares, racks);
 
         let peers = |group: Vec<usize>| group.into_iter().map(|node| nodes[node].clone()).collect();

@@ -19,7 +19,9 @@ impl Coordinator {
     ) -> Result<JobId> {
         let op = Op::Revive { url: url.into(), shards: version.shards };
         let program = Program::create(op, version.schema.clone());
-        let place = |base| self.place_in(Some(version.layout.clone()), admin, &program, base, true);
+        let place = |base| {
+            self.place(Some(version.layout.clone()), (admin, &version.name), &program, base, true)
+        };
         let (layout, placement) = match place(before).await {
             Err(cause) if cause.kind == ErrorKind::Gone => place(None).await?,
             placed => placed?,

@@ -41,11 +41,20 @@ pub fn groups(nodes: usize, rounds: usize, copies: usize, racks: &Racks<usize>) 
                 let mut ring = (0..nodes).map(|further| (node + distance + further) % nodes);
                 group.extend(ring.find(|node| !group.contains(node)));
             }
-            racks.thin(&mut group);
             groups.push(group);
         }
     }
-    // The places that a crowded rack has given up go to the nodes that have the fewest.
+    kept_apart(groups, nodes, copies, racks)
+}
+
+/// The same groups, except that the places which crowd a rack go to the nodes that have the fewest.
+pub fn kept_apart(
+    mut groups: Vec<Vec<usize>>,
+    nodes: usize,
+    copies: usize,
+    racks: &Racks<usize>,
+) -> Vec<Vec<usize>> {
+    groups.iter_mut().for_each(|group| drop(racks.thin(group)));
     let mut places = vec![0; nodes];
     groups.iter().flatten().for_each(|&node| places[node] += 1);
     let mut queue: BTreeSet<(u32, usize)> = places.into_iter().zip(0..).collect();

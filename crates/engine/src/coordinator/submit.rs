@@ -134,7 +134,8 @@ impl Coordinator {
             }
             Work::Create { op, schema, labels } => {
                 let program = Program::create(op, schema.clone());
-                let (layout, placement) = self.place(&user, &program, None, reuse).await?;
+                let (layout, placement) =
+                    self.place(None, (&user, &output), &program, None, reuse).await?;
                 let labels = self.store_labels(&user, &labels, &schema, &[]).await?;
                 (Input::Fresh(placement), program, layout, labels)
             }

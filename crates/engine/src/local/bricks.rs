@@ -11,7 +11,7 @@ use halocline_platform::Account;
 use halocline_store::{Brick, Buffer, Draft, Entry, Inheritance, Key, Packer, RimCutter, Size};
 use tokio::sync::SemaphorePermit;
 
-use super::{LocalNode, turns::Work};
+use super::{LocalNode, RimPart, turns::Work};
 use crate::wire::RimOrder;
 
 /// Tiles in the shortest turn on a core. Another job never waits longer than that, about a millisecond.
@@ -146,8 +146,8 @@ impl LocalNode {
     ) -> Result<Draft> {
         let cutter = self.cutter(&form);
         let mut draft = Draft::new(&self.store, shard, form.dtype, form.tiling, account).await?;
-        if let Some((cutter, is_keeper)) = cutter {
-            draft.cut_rim(cutter, self.rim_terms(shard.stage.job, is_keeper));
+        if let Some((cutter, part)) = cutter {
+            draft.cut_rim(cutter, self.rim_terms(shard.stage.job, part));
         }
         Ok(draft)
     }
@@ -157,10 +157,10 @@ impl LocalNode {
         Draft::memory_bytes() + self.cutter(form).map_or(0, |(cutter, _)| cutter.memory_bytes())
     }
 
-    fn cutter(&self, Form { dtype, tiling, rim }: &Form) -> Option<(RimCutter, bool)> {
+    fn cutter(&self, Form { dtype, tiling, rim }: &Form) -> Option<(RimCutter, RimPart)> {
         let RimOrder { rim, keeper } = rim.clone()?;
-        let is_keeper = keeper == self.me().id;
-        Some((RimCutter::new(&self.store, rim, (*dtype, tiling.clone()), is_keeper), is_keeper))
+        let part = RimPart::of(self.me().id, keeper);
+        Some((RimCutter::new(&self.store, rim, (*dtype, tiling.clone()), part.has_cells()), part))
     }
 
     /// Makes and syncs a brick. Gives its entry, its size and its total hashes.

@@ -32,6 +32,7 @@ pub use line::Line;
 pub use locks::{KeyLock, KeyLocks};
 pub use memory::{DEPTHS, KeptRoom, Memory, MemoryUse};
 pub use peers::Peers;
+pub use rims::RimPart;
 pub use row_heads::{RowHead, RowHeads};
 pub use rows::{Row, WrittenRow};
 pub use settings::{Rims, Settings, Sharing, Striping};

@@ -1,10 +1,35 @@
-//! Which bricks get a stored rim, and which of their replicas keeps its cells.
+//! Which bricks get a stored rim, and which of their replicas keep its cells.
 
-use halocline_core::{BrickId, Choice, JobId, Layout, Peer, Region, ReplicaSet, Rim};
+use halocline_core::{BrickId, Choice, JobId, Layout, NodeId, Peer, Region, ReplicaSet, Rim};
 use halocline_store::RimTerms;
 
 use super::{LocalNode, Rims};
 use crate::wire::RimOrder;
+
+/// What one replica stores of a rim besides its hashes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum RimPart {
+    Hashes,
+    /// Its cells, which no other replica has.
+    OnlyCopy,
+    /// Its cells, as every replica does.
+    EachCopy,
+}
+
+impl RimPart {
+    /// This node's part, if a `keeper` alone has the cells.
+    pub fn of(me: NodeId, keeper: Option<NodeId>) -> Self {
+        match keeper {
+            None => Self::EachCopy,
+            Some(keeper) if keeper == me => Self::OnlyCopy,
+            Some(_) => Self::Hashes,
+        }
+    }
+
+    pub fn has_cells(self) -> bool {
+        self != Self::Hashes
+    }
+}
 
 impl LocalNode {
     /// The rim of each of an array's bricks. None if it is too thick to be worth storing.
@@ -12,8 +37,16 @@ impl LocalNode {
         match self.settings.rims {
             Rims::Never => None,
             Rims::WhenThin => Rim::stored(layout, self.catalog.copies()),
-            Rims::Always => Some(Rim::of(layout)).filter(|rim| !rim.0.is_empty()),
+            Rims::Always | Rims::Everywhere => {
+                Some(Rim::of(layout)).filter(|rim| !rim.0.is_empty())
+            }
         }
+    }
+
+    /// Whether an array has rims, of which every replica keeps the cells.
+    pub(crate) fn all_keep_rims(&self, layout: &Layout) -> bool {
+        let is_everywhere = self.settings.rims == Rims::Everywhere;
+        self.rim_of(layout).is_some_and(|rim| is_everywhere || rim.is_thin(layout))
     }
 
     /// What the `members` of a new brick's replica set are to do about its rim. Cells that begin
@@ -31,24 +64,22 @@ impl LocalNode {
         let mut members = members.to_vec();
         members.sort_by_key(|peer| peer.id);
         let in_turn = ReplicaSet::of_members(members).choose(Choice::turn(layout.turn_of(brick)));
-        Some(RimOrder { rim, keeper: in_turn.first()?.id })
+        let keeper = Some(in_turn.first()?.id).filter(|_| !self.all_keep_rims(layout));
+        Some(RimOrder { rim, keeper })
     }
 
     /// How to store a rim that this node has cut for a job.
-    pub(crate) fn rim_terms(&self, job: JobId, is_keeper: bool) -> RimTerms {
-        RimTerms { job, allowance: self.rim_allowance(is_keeper) }
-    }
-
-    fn rim_allowance(&self, is_keeper: bool) -> f64 {
-        let percent = if is_keeper {
-            Rim::keepers_percent(self.catalog.copies())
-        } else {
-            Rim::HASHES_PERCENT
+    pub(crate) fn rim_terms(&self, job: JobId, part: RimPart) -> RimTerms {
+        let percent = match part {
+            RimPart::Hashes => Rim::HASHES_PERCENT,
+            RimPart::OnlyCopy => Rim::keepers_percent(self.catalog.copies()),
+            RimPart::EachCopy => Rim::MOST_PERCENT,
         };
-        match self.settings.rims {
+        let allowance = match self.settings.rims {
             Rims::Never => 0.0,
             Rims::WhenThin => f64::from(percent) / 100.0,
-            Rims::Always => f64::INFINITY,
-        }
+            Rims::Always | Rims::Everywhere => f64::INFINITY,
+        };
+        RimTerms { job, allowance }
     }
 }

@@ -36,6 +36,8 @@ pub enum Rims {
     WhenThin,
     /// All, so that the simulator's tiny ones have rims too.
     Always,
+    /// The same, and every replica keeps their cells, as it does a thin rim's.
+    Everywhere,
 }
 
 /// Which computed outputs are stored in [stripes](halocline_core::Stripe). No archive ever is.

@@ -49,8 +49,8 @@ pub struct Errand {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct RimOrder {
     pub rim: Rim,
-    /// The one that stores its cells too.
-    pub keeper: NodeId,
+    /// The one that stores its cells too. None if all do.
+    pub keeper: Option<NodeId>,
 }
 
 /// A manifest, and each of its bricks with the stored form of all its tiles.

@@ -16,15 +16,15 @@ const SHAPE: [u64; 3] = [24, 64, 64];
 /// Each replica reads its own copy for its output, and the rest is for the rims and their lists.
 const WITH_RIMS: f64 = 3.5;
 
-fn cluster(seed: u64, brick_bytes: u64) -> Cluster {
+fn cluster(seed: u64, brick_bytes: u64, rims: Rims) -> Cluster {
     let mut setup = Setup::new(seed);
     setup.settings.brick_bytes = Some(brick_bytes);
-    (setup.settings.rims, setup.settings.sharing) = (Rims::Always, Sharing::Never);
+    (setup.settings.rims, setup.settings.sharing) = (rims, Sharing::Never);
     Cluster::new(setup)
 }
 
 fn usual_cluster() -> Cluster {
-    cluster(0, 64 << 10)
+    cluster(0, 64 << 10, Rims::Always)
 }
 
 /// Cells that hardly compress, with a few gaps.
@@ -181,6 +181,47 @@ fn two_nodes_that_have_cut_their_rims_wrongly_alike_are_no_quorum() {
 }
 
 #[test]
+fn a_node_takes_halos_from_its_own_thin_rims_and_from_the_keeper_once_those_rot() {
+    let mut setup = Setup { nodes: 3, ..Setup::new(0) };
+    (setup.settings.brick_bytes, setup.settings.sharing) = (Some(4 << 20), Sharing::Never);
+    let cluster = Cluster::new(setup);
+    play(&cluster, async |client, _| {
+        let array = noise(&mut Rng::with_seed(5), &[128, 128, 128], &[128, 64, 64]);
+        let (source, _) = committed(client, client.upload("a", array).await).await;
+        let halo_bytes = async || {
+            let counts = derive(client, &source, &json!([smooth()])).await.1.stats.counts;
+            client.remove("b", true).await;
+            cluster.sleep(10 * SECOND).await;
+            assert!(counts["bytes_read"] < source.schema.bytes() * 4);
+            counts["halo_bytes_sent"]
+        };
+        assert_eq!(halo_bytes().await, 0);
+        let machine = &cluster.machines[0];
+        for (path, size) in rim_files(machine) {
+            (1..8).for_each(|nth| machine.drive().flip_bit(&path, size * nth / 8).unwrap());
+        }
+        assert!(halo_bytes().await > 0);
+        assert!(suspects(client).await.is_empty());
+    });
+}
+
+#[test]
+fn nodes_that_use_their_own_wrongly_cut_rims_are_outvoted() {
+    for culprits in [1, 2] {
+        let cluster = cluster(0, 64 << 10, Rims::Everywhere);
+        play(&cluster, async |client, _| {
+            for machine in &cluster.machines[..culprits] {
+                machine.on_computed(|what, bytes| bytes[5] ^= u8::from(what == "rim"));
+            }
+            let source = upload(client).await;
+            cluster.machines.iter().for_each(|machine| machine.on_computed(|_, _| {}));
+            derive(client, &source, &json!([smooth()])).await;
+            assert!(suspects(client).await.into_keys().eq(0..culprits));
+        });
+    }
+}
+
+#[test]
 fn a_smoothing_outlives_two_keepers_that_die_as_they_answer() {
     let cluster = usual_cluster();
     play(&cluster, async |client, _| {
@@ -244,10 +285,11 @@ fn draw_edit(rng: &mut Rng, whole: &Region) -> Region {
 
 #[test]
 fn drawn_stencils_on_drawn_shapes_match_the_reference_through_edits_rot_and_miscalculation() {
-    for seed in 0..12 {
+    let cases = (0..12).map(|seed| (seed, Rims::Always));
+    for (seed, rims) in cases.chain((12..20).map(|seed| (seed, Rims::Everywhere))) {
         println!("seed {seed}");
         let mut rng = Rng::with_seed(seed);
-        let cluster = cluster(seed, 2 << rng.u8(10..13));
+        let cluster = cluster(seed, 2 << rng.u8(10..13), rims);
         play(&cluster, async |client, _| {
             if seed % 3 == 0 {
                 miscalculate(&cluster.machines[2], vec!["rim", "halo"], 0.02, rng.fork());

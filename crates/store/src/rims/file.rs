@@ -9,12 +9,12 @@
 
 use std::{collections::BTreeMap, io, ops::Range};
 
-use halocline_core::{Counter, Digest, JobId, RimSide};
+use halocline_core::{Counter, Digest, JobId, Region, RimSide};
 use halocline_kernels::tile;
 use halocline_platform::{Account, File};
 use serde::{Deserialize, Serialize};
 
-use super::{SliceName, Slices};
+use super::Slices;
 use crate::record::{FileKind, STAMP_BYTES};
 
 const HEADER_BYTES: u64 = STAMP_BYTES as u64 + 4 + 16;
@@ -47,7 +47,8 @@ pub struct Place {
 #[derive(Default)]
 pub struct Listing {
     pub job: JobId,
-    pub slices: BTreeMap<SliceName, Place>,
+    /// By side and tile number.
+    pub slices: BTreeMap<(RimSide, u64), Place>,
     /// Where the list ends.
     pub end: u64,
 }
@@ -68,8 +69,12 @@ impl Listing {
         [&FileKind::Rim.stamp()[..], &len, &hash.0, &list].concat()
     }
 
-    /// None unless the list is sound, and is of the file of `tiles`.
-    pub fn read(file: &dyn File, tiles: Digest, account: &Account) -> Option<Self> {
+    /// None unless the list is sound, and is of the file of `tiles`. Its brick now has these `positions`.
+    pub fn read(
+        file: &dyn File,
+        (tiles, positions): (Digest, &Region),
+        account: &Account,
+    ) -> Option<Self> {
         let (size, header) = (file.size().ok()?, read_range(file, 0..HEADER_BYTES, account).ok()?);
         let (len, hash) = FileKind::Rim.after_stamp(&header).ok()?.split_first_chunk()?;
         let end = HEADER_BYTES + u64::from(u32::from_le_bytes(*len));
@@ -82,14 +87,15 @@ impl Listing {
             let bytes = next..next + u64::from(len);
             next = bytes.end;
             let bytes = Some(bytes).filter(|it| len > 0 && it.end <= size);
-            (
-                (RimSide { axis: axis as usize, is_end }, position),
-                Place { hash: Digest(hash), bytes },
-            )
+            let is_inside = position.len() == positions.rank()
+                && positions.0.iter().zip(&position).all(|(all, at)| all.contains(at));
+            let side = RimSide { axis: axis as usize, is_end };
+            let place = Place { hash: Digest(hash), bytes };
+            is_inside.then(|| ((side, positions.place(&position)), place))
         };
         Some(Self {
             job: JobId(list.job),
-            slices: list.slices.into_iter().map(place).collect(),
+            slices: list.slices.into_iter().filter_map(place).collect(),
             end,
         })
     }

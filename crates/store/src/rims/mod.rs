@@ -19,7 +19,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use halocline_core::{Counter, Digest, JobId, Result, RimSide, ShardId, error};
+use halocline_core::{Counter, Digest, JobId, Region, Result, RimSide, ShardId, error};
 use halocline_platform::{Access, Account, DIRECT_ALIGN, Space};
 
 pub use self::cutter::RimCutter;
@@ -61,8 +61,9 @@ pub struct RimTerms {
 pub struct StoredRim {
     /// One for each of the brick's files.
     files: Vec<RimFile>,
-    /// Which of those files has each tile.
-    file_of_tile: BTreeMap<Vec<u64>, usize>,
+    /// The positions of the brick's tiles, and by tile number which of those files has each.
+    positions: Region,
+    file_of_tile: Vec<usize>,
 }
 
 struct RimFile {
@@ -74,9 +75,13 @@ struct RimFile {
 }
 
 impl StoredRim {
-    fn find(&self, name: &SliceName) -> Option<(&RimFile, &Place)> {
-        let file = &self.files[*self.file_of_tile.get(&name.1)?];
-        Some((file, file.listing.slices.get(name)?))
+    fn file_of(&self, (_, tile): &SliceName) -> Option<usize> {
+        self.file_of_tile.get(self.positions.place(tile) as usize).copied()
+    }
+
+    fn find(&self, name @ (side, tile): &SliceName) -> Option<(&RimFile, &Place)> {
+        let file = &self.files[self.file_of(name)?];
+        Some((file, file.listing.slices.get(&(*side, self.positions.place(tile)))?))
     }
 
     /// The hash that a slice had when it was cut.
@@ -131,17 +136,21 @@ impl StoredRim {
         names: &[SliceName],
         is_lacking: impl Fn(&SliceName) -> bool,
     ) -> Vec<SliceName> {
-        let file = |name: &SliceName| self.file_of_tile.get(&name.1);
+        let file = |name: &SliceName| self.file_of(name);
         let lacking = names.iter().filter(|name| is_lacking(name));
         let files = BTreeSet::from_iter(lacking.map(file));
-        names.iter().filter(|name| files.contains(&file(name))).cloned().collect()
+        names
+            .iter()
+            .filter(|name| !files.is_empty() && files.contains(&file(name)))
+            .cloned()
+            .collect()
     }
 
     /// Stores slices that have been cut afresh, in place of each file that has no more. It blocks.
     pub fn replace(&self, store: &Store, slices: &Slices, terms: RimTerms, account: &Account) {
         for (number, file) in self.files.iter().enumerate() {
             let mut own = slices.clone();
-            own.retain(|name, _| self.file_of_tile.get(&name.1) == Some(&number));
+            own.retain(|name, _| self.file_of(name) == Some(number));
             let with_cells = own.values().filter(|slice| !slice.encoded.is_empty()).count();
             if !own.is_empty() && (with_cells, own.len()) >= file.listing.counts() {
                 store.put_rim((file.shard, file.id), file.tile_bytes, &own, terms, account);
@@ -166,18 +175,19 @@ impl Store {
         brick: &Brick,
         is_trusted: impl Fn(JobId) -> bool,
     ) -> StoredRim {
+        let positions = brick.contents().tiling.positions();
         let open = |(number, id): (usize, Digest)| {
             let file = self.platform.disk.open(&path(shard, id), Access::Read).ok();
-            let listing = file.and_then(|it| Listing::read(&*it, id, brick.account()));
+            let listing =
+                file.and_then(|it| Listing::read(&*it, (id, &positions), brick.account()));
             let listing = listing.filter(|it| is_trusted(it.job)).unwrap_or_default();
             let tile_bytes = self.platform.disk.stat(brick.path(number)).map_or(0, |it| it.size);
             RimFile { shard, id, tile_bytes, listing }
         };
-        let with_file = |tile: Vec<u64>| (brick.extent(&tile).file, tile);
-        let tiles = brick.contents().tiling.positions().points().map(with_file);
         StoredRim {
             files: brick.layers().enumerate().map(open).collect(),
-            file_of_tile: tiles.map(|(file, tile)| (tile, file)).collect(),
+            file_of_tile: positions.points().map(|tile| brick.extent(&tile).file).collect(),
+            positions,
         }
     }
 

@@ -251,8 +251,8 @@ fn open_uploads_share_a_quota_by_their_true_sizes_and_a_repeated_part_counts_onc
 }
 
 #[test]
-fn an_archive_is_charged_a_third_of_its_rims_if_they_are_thin_enough_to_be_stored() {
-    for (side, rims) in [(20, 1000), (4, 0)] {
+fn an_archive_is_charged_all_of_thin_rims_and_a_third_of_any_others_that_are_stored() {
+    for (side, rims) in [(50, 1200), (20, 1000), (4, 0)] {
         let dims = ["time", "y"].map(String::from).into();
         let schema = Schema::new(dims, DType::Float32, &[16, 100], vec![16, side]).unwrap();
         let (mut state, layout) = (State::with_users(), Layout::choose(&schema, 64 * side, 1));

@@ -106,6 +106,11 @@ impl Sources {
         !self.at(index).is_empty()
     }
 
+    /// Whether this node reads a brick of an array from its own disk.
+    pub fn holds(&self, array: Stored, brick: BrickId) -> bool {
+        self.manifest(array, brick).is_ok_and(|it| it.lenders().is_none())
+    }
+
     /// Where another node can borrow the sources of a shard that has these replicas.
     pub fn loan(&self, index: u32, replicas: &[Peer]) -> Loan {
         let lend = |(array, it): (Stored, Arc<LazyManifest>)| {

@@ -382,15 +382,21 @@ impl<'a> StencilOperator<'a> {
     }
 }
 
-/// Puts a [`GetHalo`] to a brick's replicas.
+/// Puts a [`GetHalo`] to a brick's replicas, unless this node's own rim has the answer.
 pub async fn ask_for_halo(
-    exchange: &Exchange,
+    exchange: &Arc<Exchange>,
     operator: usize,
     brick: BrickId,
     region: Region,
     times: HaloTimes,
 ) -> Result<HaloReply> {
-    let Exchange { context, plan, .. } = exchange;
+    let Exchange { context, plan, .. } = &**exchange;
+    let read = plan.operator(operator).inputs.first().copied().unwrap_or(operator);
+    if let Some(rims) = ArrayRims::of(exchange, read)
+        && let Some(reply) = Box::pin(rims.own(brick, &region, times)).await
+    {
+        return Ok(reply);
+    }
     let (local, account) = (&context.local, context.resources.output_account());
     let call = GetHalo { run: context.id, operator, brick, region, times, taker: local.me().id };
     let max_wait = plan.max_wait(operator, timeouts::SLOW_SUMMARY);

@@ -165,7 +165,8 @@ impl ArrayRims {
         tiles.dedup();
         brick.read_ahead(&mut tiles.iter().cloned());
 
-        let (keeps_cells, contents) = (want != Want::Hashes, brick.contents());
+        let keeps_cells = want != Want::Hashes || self.part(number).has_cells();
+        let contents = brick.contents();
         let form = (contents.dtype, contents.tiling.clone());
         let cutter = RimCutter::new(&context.local.store, self.rim.clone(), form, keeps_cells);
         let cutting = summarise(
@@ -185,22 +186,23 @@ impl ArrayRims {
         Ok(cutting.await?.2.finish())
     }
 
-    /// Leaves the disk with what this node should have: the cells if it is the keeper, and else only
+    /// Leaves the disk with what this node should have: the cells, or else only
     /// their hashes. A small job does not wait for that.
     async fn store(&self, brick: BrickId, stored: &Arc<StoredRim>, fresh: &Slices) {
         let Exchange { context, overflow, .. } = &*self.exchange;
-        let (is_keeper, mut fresh) = (self.is_keeper(brick), fresh.clone());
-        if !is_keeper {
+        let (part, mut fresh) = (self.part(brick), fresh.clone());
+        if !part.has_cells() {
             fresh.values_mut().for_each(|slice| slice.encoded = Bytes::new());
         }
-        let (must_trim, bytes) = (!is_keeper && stored.has_cells(), encoded_bytes(&fresh) as u64);
+        let must_trim = !part.has_cells() && stored.has_cells();
+        let bytes = encoded_bytes(&fresh) as u64;
         let is_due = self.is_worth_cutting() && (must_trim || !fresh.is_empty());
         let Some(shard) = stored.shard() else { return };
         if !is_due || overflow.ensure_room(bytes).await.is_err() {
             return;
         }
         let (local, stored) = (context.local.clone(), stored.clone());
-        let terms = local.rim_terms(context.id.stage.job, is_keeper);
+        let terms = local.rim_terms(context.id.stage.job, part);
         let account = context.resources.exchange_account().clone();
         let writing = context.local.store.at_disk(shard, account.share, bytes, move || {
             if must_trim {
@@ -211,30 +213,33 @@ impl ArrayRims {
         writing.await;
     }
 
-    /// Some slices with their hashes, unchecked. None if the disk cannot give them.
-    pub(super) async fn read(
-        &self,
-        found: &FoundRim,
-        names: Vec<SliceName>,
-    ) -> Option<Vec<StoredTile>> {
-        let (context, FoundRim { tiling, stored, fresh, .. }) = (&self.exchange.context, found);
+    /// The stored forms of those of some slices that have not just been cut. None if the disk cannot
+    /// give them.
+    pub(super) async fn read(&self, found: &FoundRim, names: &[SliceName]) -> Option<Vec<Bytes>> {
+        let (context, FoundRim { stored, fresh, .. }) = (&self.exchange.context, found);
         let on_disk = Vec::from_iter(names.iter().filter(|it| !fresh.contains_key(it)).cloned());
         let bytes = on_disk.iter().map(|name| stored.stored_len(name)).sum::<Option<u64>>()?;
-        let mut read = Vec::new().into_iter();
-        if bytes > 0 {
-            let _room = context.local.memory.replies.reserve(bytes).await;
-            let (store, rim) = (&context.local.store, stored.clone());
-            let account = context.resources.exchange_account().clone();
-            let opening = store.blocking(move |store| rim.stretch(store, &on_disk, account));
-            let reading = store.read_stretch(opening.await.ok()?);
-            read = reading.await.ok()?.into_iter();
+        if bytes == 0 {
+            return Some(Vec::new());
         }
+        let _room = context.local.memory.replies.reserve(bytes).await;
+        let (store, rim) = (&context.local.store, stored.clone());
+        let account = context.resources.exchange_account().clone();
+        let opening = store.blocking(move |store| rim.stretch(store, &on_disk, account));
+        store.read_stretch(opening.await.ok()?).await.ok()
+    }
+}
+
+impl FoundRim {
+    /// Some slices with their hashes, unchecked, given what has been [read](ArrayRims::read) of them.
+    pub(super) fn slices(&self, names: &[SliceName], read: Vec<Bytes>) -> Option<Vec<StoredTile>> {
+        let mut read = read.into_iter();
         let slice = |name: &SliceName| {
-            let (hash, encoded) = match fresh.get(name) {
+            let (hash, encoded) = match self.fresh.get(name) {
                 Some(slice) => (slice.hash, slice.encoded.clone()),
-                None => (stored.hash(name)?, read.next()?),
+                None => (self.stored.hash(name)?, read.next()?),
             };
-            let region = name.0.of(&tiling.tile(&name.1));
+            let region = name.0.of(&self.tiling.tile(&name.1));
             Some(StoredTile { region, cells: EncodedCells { hash, encoded } })
         };
         names.iter().map(slice).collect()

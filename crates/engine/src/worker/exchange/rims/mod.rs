@@ -4,6 +4,9 @@
 //! the one that is asked for the brick's halos, its *keeper*, stores the cells too. Before the keeper
 //! gives any out, the other two are its witnesses, as for any boundary. They answer from their hashes.
 //!
+//! All three keep the cells of a thin rim. A node that stores a brick then takes halos from its own
+//! copy, with no message and no witness: only its own vote on the output rests on them.
+//!
 //! A node that lacks its part cuts it from the brick, and stores it. So an array that has no rims
 //! gains them from its first stencil, and a lost or rotted one needs no repair.
 
@@ -17,7 +20,7 @@ use halocline_core::{
     Action, BrickId, Counter, DType, Digest, Region, Result, Rim, RimSide, error,
 };
 use halocline_kernels::tile;
-use halocline_store::SliceName;
+use halocline_store::{Buffer, SliceName};
 
 pub use self::{
     finding::{FoundRim, RimId, Want},
@@ -26,7 +29,7 @@ pub use self::{
 use super::{Exchange, boundary::Band};
 use crate::{
     crosscheck::{Claim, Role},
-    local::Rims,
+    local::{RimPart, Rims},
     timeouts,
     wire::{EncodedCells, HaloReply, HaloTimes, StoredTile},
 };
@@ -38,6 +41,8 @@ pub struct ArrayRims {
     /// The operator that reads it.
     read: usize,
     rim: Rim,
+    /// Whether every replica keeps the cells.
+    is_everywhere: bool,
 }
 
 /// A reply that waits for its takers.
@@ -53,15 +58,39 @@ impl ArrayRims {
             return None;
         };
         let rim = exchange.context.local.rim_of(exchange.plan.layout())?;
-        Some(Self { exchange: exchange.clone(), read, rim })
+        Some(Self::new(exchange, read, rim))
+    }
+
+    fn new(exchange: &Arc<Exchange>, read: usize, rim: Rim) -> Self {
+        let is_everywhere = exchange.context.local.all_keep_rims(exchange.plan.layout());
+        Self { exchange: exchange.clone(), read, rim, is_everywhere }
     }
 
     /// This node's vote on a rim that another is about to give out.
     pub async fn witness(exchange: &Arc<Exchange>, id: RimId) -> Result<Digest> {
-        let rim = Rim::of(exchange.plan.layout());
-        let rims = Self { exchange: exchange.clone(), read: id.read, rim };
-        let want = if rims.is_keeper(id.brick) { Want::Cells } else { Want::Hashes };
-        Ok(rims.found(id, want, None).await?.vote)
+        let rims = Self::new(exchange, id.read, Rim::of(exchange.plan.layout()));
+        Ok(rims.found(id, rims.usual_want(id.brick), None).await?.vote)
+    }
+
+    /// A replica that lacks only the cells does not read its brick again for them, unless it is the keeper.
+    fn usual_want(&self, brick: BrickId) -> Want {
+        let context = &self.exchange.context;
+        let is_keeper = context.routes.replicas(brick).first() == Some(context.local.me());
+        if is_keeper { Want::Cells } else { Want::Hashes }
+    }
+
+    /// Some cells from this node's own copy of a thin rim, for its own use. None if it cannot give them.
+    pub async fn own(&self, brick: BrickId, cells: &Region, times: HaloTimes) -> Option<HaloReply> {
+        let Exchange { context, plan, .. } = &*self.exchange;
+        let Action::Read(array) = plan.operator(self.read).action else { return None };
+        let is_here = self.is_everywhere && context.sources.holds(array, brick);
+        let side = self.side_with(brick, cells).filter(|_| is_here && self.is_worth_cutting())?;
+        let id = RimId { read: self.read, brick, times };
+        self.cells(id).ok()??;
+        let found = self.found(id, self.usual_want(brick), None).await.ok()?;
+        let reply = self.reply(found, times, (side, cells)).await?;
+        context.resources.output_account().add(Counter::HalosFromRims, 1);
+        Some(reply)
     }
 
     /// The side of a brick's rim on which all of some cells lie, if the operator reads them.
@@ -130,13 +159,18 @@ impl ArrayRims {
 
     fn is_worth_cutting(&self) -> bool {
         let context = &self.exchange.context;
-        context.local.settings.rims == Rims::Always
+        matches!(context.local.settings.rims, Rims::Always | Rims::Everywhere)
             || !context.resources.output_account().priority().is_small()
     }
 
-    fn is_keeper(&self, brick: BrickId) -> bool {
+    fn part(&self, brick: BrickId) -> RimPart {
         let context = &self.exchange.context;
-        context.routes.replicas(brick).first() == Some(context.local.me())
+        let (me, replicas) = (context.local.me(), context.routes.replicas(brick));
+        match replicas.first() {
+            _ if self.is_everywhere && replicas.contains(me) => RimPart::EachCopy,
+            Some(keeper) if keeper == me => RimPart::OnlyCopy,
+            _ => RimPart::Hashes,
+        }
     }
 
     /// The reply for a region on one side. None if this node's slices are not the agreed ones.
@@ -145,40 +179,61 @@ impl ArrayRims {
         id: RimId,
         want: Want,
         agreed: Digest,
-        (side, region): (RimSide, &Region),
+        cells: (RimSide, &Region),
     ) -> Result<Option<HeldHalo>> {
+        let (context, found) = (self.exchange.context.clone(), self.found(id, want, None).await?);
+        let is_agreed = found.vote == agreed;
+        let Some(mut reply) = self.reply(found, id.times, cells).await.filter(|_| is_agreed) else {
+            return Ok(None);
+        };
+        let holding = move || {
+            let checksum = checksum(&reply);
+            if let Some(first) = reply.cells.iter_mut().flatten().next() {
+                first.cells.encoded = context.computed("held halo", first.cells.encoded.to_vec());
+            }
+            Some(HeldHalo { reply, checksum })
+        };
+        Ok(self.exchange.context.compute_for_exchange(holding).await)
+    }
+
+    /// What a rim has of a region on one side. None unless its slices are here, and match their hashes.
+    async fn reply(
+        &self,
+        found: Arc<FoundRim>,
+        times: HaloTimes,
+        (side, region): (RimSide, &Region),
+    ) -> Option<HaloReply> {
         let Exchange { context, plan, .. } = &*self.exchange;
-        let (found, time) = (self.found(id, want, None).await?, plan.time_axis());
-        let fingerprints = found.fingerprints.cut_to(&region.0[time]);
-        let Some(region) = id.times.clip(region, time) else {
-            let reply = HaloReply { fingerprints, cells: None };
-            return Ok(Some(HeldHalo { checksum: checksum(&reply), reply }));
+        let fingerprints = found.fingerprints.cut_to(&region.0[plan.time_axis()]);
+        let Some(region) = times.clip(region, plan.time_axis()) else {
+            return Some(HaloReply { fingerprints, cells: None });
         };
         let names: Vec<SliceName> =
             found.tiling.touching(&region).points().map(|tile| (side, tile)).collect();
-        let slices = self.read(&found, names).await.filter(|_| found.vote == agreed);
-        let (dtype, shared) = (plan.operator(self.read).dtype, context.clone());
+        let read = self.read(&found, &names).await?;
+        let (dtype, compress) = (plan.operator(self.read).dtype, context.local.settings.compress);
         let prepare = move || {
-            let compress = shared.local.settings.compress;
-            let crop = |slice| cropped(slice, &region, dtype, compress);
-            let cells = Some(slices?.into_iter().map(crop).collect::<Option<_>>()?);
-            let mut reply = HaloReply { fingerprints, cells };
-            let checksum = checksum(&reply);
-            let first = &mut reply.cells.as_mut()?.first_mut()?.cells.encoded;
-            *first = shared.computed("held halo", first.to_vec());
-            Some(HeldHalo { reply, checksum })
+            let mut cells = Buffer::default();
+            let crop = |slice| cropped(slice, &region, (dtype, compress), &mut cells);
+            let slices = found.slices(&names, read)?.into_iter().map(crop);
+            Some(HaloReply { fingerprints, cells: Some(slices.collect::<Option<_>>()?) })
         };
-        Ok(context.compute_for_exchange(prepare).await)
+        context.compute_for_exchange(prepare).await
     }
 }
 
 /// What a slice has of a region. None unless its cells are those of its hash.
-fn cropped(slice: StoredTile, region: &Region, dtype: DType, compress: bool) -> Option<StoredTile> {
+fn cropped(
+    slice: StoredTile,
+    region: &Region,
+    (dtype, compress): (DType, bool),
+    scratch: &mut Buffer,
+) -> Option<StoredTile> {
+    if region.contains(&slice.region) {
+        return slice.cells.unpack(dtype, &slice.region, scratch).ok().map(|()| slice);
+    }
     let band = Band::unpack(&slice.cells, dtype, slice.region.clone()).ok()?;
     let region = slice.region.intersect(region)?;
-    if region == slice.region {
-        return Some(slice);
-    }
     let cells = EncodedCells::pack(dtype, &region, &band.cut(&region, dtype), compress);
     band.confirms(&region, dtype, cells.hash).then_some(StoredTile { region, cells })
 }
