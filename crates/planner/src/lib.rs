@@ -21,10 +21,11 @@ mod text;
 mod types;
 mod value;
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use halocline_core::{
-    Attrs, Fold, Formula, Labels, Layout, Operand, Region, Result, Schema, Step, ensure, limits,
+    Attrs, Fold, Formula, Labels, Layout, Links, Operand, Region, Result, Schema, Step, ensure,
+    limits,
 };
 use halocline_formats::Sense;
 pub use lower::coord_hash;
@@ -46,6 +47,24 @@ pub struct Source {
     pub labels: Option<(Arc<Labels>, Region)>,
 }
 
+/// What a plan depends on besides its steps and its sources' cells. None of it changes a result.
+#[derive(Clone, Debug)]
+pub struct Setting {
+    /// The copies of each brick that the cluster keeps.
+    pub copies: u32,
+    /// None unless they have been timed, which pays only if the plan [depends on them](Calculation::depends_on_links).
+    pub links: Option<Links>,
+    /// The sources that have parity, and so are on the disk of only one of their voters.
+    pub striped: BTreeSet<usize>,
+}
+
+impl Setting {
+    /// That of a cluster of which nothing else is known.
+    pub fn with_copies(copies: u32) -> Self {
+        Self { copies, links: None, striped: BTreeSet::new() }
+    }
+}
+
 /// What a job runs, and what it makes.
 #[derive(Clone, Debug)]
 pub struct Calculation {
@@ -55,6 +74,8 @@ pub struct Calculation {
     pub output: Schema,
     /// The output's labels, unless it can share those of the [grid's](Self::grid) source.
     pub labels: Option<Labels>,
+    /// Whether it is large, and would have other stages if the [links](Setting::links) were known.
+    pub depends_on_links: bool,
     /// For each formula, the step that asked for each operator, and then for each layer of its
     /// stacks.
     steps: Vec<Vec<usize>>,
@@ -70,7 +91,7 @@ impl Calculation {
 /// Checks the steps, and orders only the work that their result needs. They start from the first
 /// source, and may open the others. The cluster keeps `copies` of each brick.
 pub fn plan(sources: &[Source], steps: &[Step], copies: u32) -> Result<Calculation> {
-    plan_while(sources, steps, copies, &[], &|| true)
+    plan_while(sources, steps, &Setting::with_copies(copies), &[], &|| true)
 }
 
 /// As [`plan`], for a job whose output takes the place of the sources with the `replaced` names. It
@@ -78,7 +99,7 @@ pub fn plan(sources: &[Source], steps: &[Step], copies: u32) -> Result<Calculati
 pub fn plan_while(
     sources: &[Source],
     steps: &[Step],
-    copies: u32,
+    setting: &Setting,
     replaced: &[String],
     is_wanted: &dyn Fn() -> bool,
 ) -> Result<Calculation> {
@@ -94,7 +115,7 @@ pub fn plan_while(
         let is_first = source.name == sources[0].name;
         kept.extend(guards::after_job(source, is_first, (steps, &sizes), &result)?);
     }
-    let (formulas, asked) = stages::write(graph, &result, sources, copies)?;
+    let (formulas, asked, depends_on_links) = stages::write(graph, &result, sources, setting)?;
     let is_shared = match sources.get(grid) {
         Some(source) if has_labels && result.schema.dims == source.schema.dims => {
             (replaced.is_empty() || kept == guards::shared(source, &result))
@@ -107,7 +128,7 @@ pub fn plan_while(
         attrs.retain(|name, _| ![Labels::KEYS, Labels::LATER_MEANINGS].contains(&&**name));
         attrs.extend(kept);
     }
-    Ok(Calculation { formulas, output: result.schema, labels, steps: asked })
+    Ok(Calculation { formulas, output: result.schema, labels, depends_on_links, steps: asked })
 }
 
 /// Refuses a plan with too many steps or sources, which a caller can do before it opens them.

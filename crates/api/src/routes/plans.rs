@@ -11,10 +11,11 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use halocline_catalog::{User, Version};
 use halocline_core::{
-    Digest, ErrorKind, Labels, Region, Result, Step, drop_ranges, ensure, error, limits,
+    Digest, ErrorKind, Labels, Layout, Links, Region, Result, Step, drop_ranges, ensure, error,
+    limits,
 };
 use halocline_engine::Reservation;
-use halocline_planner::{Calculation, Source, coord_hash};
+use halocline_planner::{Calculation, Setting, Source, coord_hash};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use utoipa::IntoParams;
@@ -35,6 +36,9 @@ pub const PLAN_JSON: u64 = limits::VALUES_BYTES as u64 / 32 * 45;
 /// So few steps take less time to plan than to hand to another thread, if they are short
 /// and use no labels.
 const FEW_STEPS: usize = 4;
+
+/// The sources whose guards the output keeps, and the links if they have been timed.
+type Terms = (Vec<String>, Option<Links>);
 
 /// A plan, and all that was found out about it.
 pub struct Prepared {
@@ -101,20 +105,57 @@ pub async fn prepare(
     output: Option<crate::history::Target<'_>>,
 ) -> Result<Prepared> {
     let _turn = api.room.unconfirmed.take(user).await;
-    let confirmed = async |opened: Vec<Version>| {
+    let confirmed_for = async |opened: &[Version], links| {
         let pins = opened.iter().map(Pin::of).collect();
         let mut replaced = Vec::from_iter(opened.iter().map(|it| it.name.clone()));
         replaced.retain(|name| output.is_some_and(|it| it.succeeds(name)));
         // What its own name recorded comes last, and so prevails.
         replaced.sort_by_key(|name| output.is_some_and(|it| it.name == name));
         let (length, json) = (json.len(), json.clone());
-        let task =
-            Task::Plan { user: user.into(), json, replaced: replaced.clone(), pins, detail: None };
+        let task = Task::Plan {
+            user: user.into(),
+            json,
+            replaced: replaced.clone(),
+            pins,
+            links,
+            detail: None,
+        };
         task.confirm(
             api,
-            prepare_on(api, &api.room.own, user, (plan, length), replaced, opened, false),
+            prepare_on(
+                api,
+                &api.room.own,
+                user,
+                (plan, length),
+                (replaced, links),
+                opened.to_vec(),
+                false,
+            ),
         )
         .await
+    };
+    let confirmed = async |opened: Vec<Version>| {
+        let usual = confirmed_for(&opened, None).await?;
+        let Some(timed) = usual.links_to_use(api).await else { return Ok(usual) };
+        // A rerun after an append keeps its layout, or it could share nothing with its last output.
+        let earlier = match output {
+            Some(output) => api.catalog().open(output.name, None).await.ok(),
+            None => None,
+        };
+        let earlier = earlier.filter(|it| usual.extends(it));
+        if earlier.as_ref().is_some_and(|it| it.layout == *usual.layout()) {
+            return Ok(usual);
+        }
+        drop(usual);
+        if let Some(earlier) = earlier {
+            for links in [timed].into_iter().chain(Links::ALL) {
+                let other = confirmed_for(&opened, Some(links)).await?;
+                if earlier.layout == *other.layout() {
+                    return Ok(other);
+                }
+            }
+        }
+        confirmed_for(&opened, Some(timed)).await
     };
     let recall = |&(name, number): &(&str, Option<u64>)| api.catalog().recall(name, number?);
     if let Some(recalled) = asked(plan)?.iter().map(recall).collect() {
@@ -150,7 +191,7 @@ pub async fn repeat(
     api: &Api,
     user: &str,
     json: Bytes,
-    replaced: Vec<String>,
+    terms: Terms,
     pins: &[Pin],
     detail: Option<Detail>,
 ) -> Result<Digest> {
@@ -169,7 +210,7 @@ pub async fn repeat(
     let opened = try_join_all(pins.iter().map(|pin| pin.open(api))).await?;
     let with_labels = detail.is_some_and(|detail| detail.labels);
     let (prepared, hash) =
-        prepare_on(api, &api.room.witness, user, (&plan, length), replaced, opened, with_labels)
+        prepare_on(api, &api.room.witness, user, (&plan, length), terms, opened, with_labels)
             .await?;
     match detail {
         None => Ok(hash),
@@ -184,7 +225,7 @@ async fn prepare_on(
     workspace: &Workspace,
     user: &str,
     (plan, json_bytes): (&Plan, usize),
-    replaced: Vec<String>,
+    (replaced, links): Terms,
     opened: Vec<Version>,
     with_labels: bool,
 ) -> Result<(Prepared, Digest)> {
@@ -206,7 +247,8 @@ async fn prepare_on(
         || halocline_planner::needs_labels(&steps)
         || halocline_planner::may_drop_units(&steps);
     let is_quick = !with_labels && steps.len() <= FEW_STEPS && json_bytes as u64 <= SMALL_BYTES;
-    let copies = api.catalog().copies();
+    let striped = (0..versions.len()).filter(|&it| versions[it].striped_bytes > 0).collect();
+    let setting = Setting { copies: api.catalog().copies(), links, striped };
     let mut may_be_brief = true;
     loop {
         let labelled = if with_labels { &versions[..] } else { &[] };
@@ -214,7 +256,7 @@ async fn prepare_on(
             workspace.for_planning(&api.engine, user, labelled, may_be_brief).await?;
         let sources =
             try_join_all(versions.iter().map(|own| source(api, own, with_labels))).await?;
-        let replaced = replaced.clone();
+        let (replaced, setting) = (replaced.clone(), setting.clone());
         let (caller, _waiting) = oneshot::channel::<()>();
         let plan = move || {
             let (_turns, start, is_late) = (turns, Instant::now(), Cell::new(false));
@@ -223,7 +265,7 @@ async fn prepare_on(
                 !is_late.get() && !caller.is_closed()
             };
             let calculation = match halocline_planner::plan_while(
-                &sources, &steps, copies, &replaced, &is_wanted,
+                &sources, &steps, &setting, &replaced, &is_wanted,
             ) {
                 Err(_) if is_late.get() => return Ok(ControlFlow::Continue((versions, steps))),
                 made => made?,
@@ -255,6 +297,23 @@ async fn source(api: &Api, version: &Version, with_labels: bool) -> Result<Sourc
 }
 
 impl Prepared {
+    /// The cluster's links, if they could change this plan.
+    async fn links_to_use(&self, api: &Api) -> Option<Links> {
+        let bytes = Some(self.calculation.output.bytes().max(self.versions[0].stored_bytes));
+        api.engine.coordinator().links(bytes.filter(|_| self.calculation.depends_on_links)?).await
+    }
+
+    fn layout(&self) -> &Layout {
+        let own = self.calculation.formulas.last().and_then(|it| it.layout.as_deref());
+        own.unwrap_or(&self.versions[self.calculation.grid()].layout)
+    }
+
+    /// Whether its output is a longer version of an array.
+    fn extends(&self, earlier: &Version) -> bool {
+        let (new, old) = (&self.calculation.output, &earlier.schema);
+        new.dims == old.dims && new.region != old.region && new.region.contains(&old.region)
+    }
+
     /// Refuses a result that is too large to go without a name.
     pub fn check_small(&self) -> Result<()> {
         let (bytes, most) = (self.calculation.output.bytes(), limits::UNNAMED_BYTES);
@@ -352,12 +411,20 @@ pub async fn plan(
         json,
         replaced: Vec::new(),
         pins: opened.iter().map(Pin::of).collect(),
+        links: None,
         detail: Some(detail),
     };
     let own = async {
-        let (prepared, _) =
-            prepare_on(&api, &api.room.own, &user, (&plan, length), Vec::new(), opened, labels)
-                .await?;
+        let (prepared, _) = prepare_on(
+            &api,
+            &api.room.own,
+            &user,
+            (&plan, length),
+            (Vec::new(), None),
+            opened,
+            labels,
+        )
+        .await?;
         answer(prepared, detail).await
     };
     let (planned, _room) = task.confirm(&api, own).await?;

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::FutureExt;
-use halocline_core::{Digest, ErrorKind, Field, Result, Schema, ensure, panics};
+use halocline_core::{Digest, ErrorKind, Field, Links, Result, Schema, ensure, panics};
 use halocline_outside::Checker;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
@@ -46,6 +46,7 @@ pub enum Task {
         /// The sources whose guards the output keeps.
         replaced: Vec<String>,
         pins: Vec<Pin>,
+        links: Option<Links>,
         detail: Option<Detail>,
     },
     /// Makes the labels of a generated array.
@@ -91,8 +92,8 @@ impl Task {
 
     async fn repeat(self, api: &Api) -> Result<Digest> {
         match self {
-            Self::Plan { user, json, replaced, pins, detail } => {
-                plans::repeat(api, &user, json, replaced, &pins, detail).await
+            Self::Plan { user, json, replaced, pins, links, detail } => {
+                plans::repeat(api, &user, json, (replaced, links), &pins, detail).await
             }
             Self::Generate { schema, field } => Ok(submit::synthetic_labels(schema, field).await.1),
             Self::Attributes(texts) => uploads::repeat(&texts),

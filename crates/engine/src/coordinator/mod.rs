@@ -77,6 +77,7 @@ pub struct Coordinator {
     /// The jobs that it is driving now.
     jobs: Arc<Mutex<BTreeMap<JobId, JobHandle>>>,
     turns: Arc<Turns>,
+    timed_links: Arc<protection::TimedLinks>,
     pub(crate) usher: Arc<Usher>,
 }
 
@@ -84,7 +85,14 @@ impl Coordinator {
     /// Starts to take over the jobs that the catalog hands to this node.
     pub(crate) fn start(local: LocalNode, outside: Arc<dyn Outside>) -> Self {
         let (turns, usher) = (Turns::start(local.clone()), Usher::start());
-        let coordinator = Self { local, outside, jobs: Arc::default(), turns, usher };
+        let coordinator = Self {
+            local,
+            outside,
+            jobs: Arc::default(),
+            timed_links: Arc::default(),
+            turns,
+            usher,
+        };
         tokio::spawn(coordinator.clone().take_over_jobs());
         tokio::spawn(coordinator.clone().reopen_idle_uploads());
         coordinator

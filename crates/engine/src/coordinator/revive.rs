@@ -19,9 +19,8 @@ impl Coordinator {
     ) -> Result<JobId> {
         let op = Op::Revive { url: url.into(), shards: version.shards };
         let program = Program::create(op, version.schema.clone());
-        let place = |base| {
-            self.place(Some(version.layout.clone()), (admin, &version.name), &program, base, true)
-        };
+        let place =
+            |base| self.place(Some(version.layout.clone()), (admin, name), &program, base, true);
         let (layout, placement) = match place(before).await {
             Err(cause) if cause.kind == ErrorKind::Gone => place(None).await?,
             placed => placed?,

@@ -21,21 +21,23 @@ use halocline_core::{
 pub use traffic::has_thin_halo;
 
 use crate::{
-    Source,
+    Setting, Source,
     graph::{self, Graph, Id},
     value::Value,
 };
 
-/// The formulas that make a value, and the step that asked for each of their operators and layers.
+/// The formulas that make a value, the step that asked for each of their operators and layers, and
+/// whether they [depend on the links](crate::Calculation::depends_on_links).
 pub fn write(
     mut graph: Graph,
     result: &Value,
     sources: &[Source],
-    copies: u32,
-) -> Result<(Vec<Formula>, Vec<Vec<usize>>)> {
-    let region = &result.schema.region;
+    setting: &Setting,
+) -> Result<(Vec<Formula>, Vec<Vec<usize>>, bool)> {
+    let (region, copies) = (&result.schema.region, setting.copies);
     let result = cascades::join(&mut graph, result.operator, region);
-    let (result, must_store) = recut::recut(&mut graph, result, region, copies);
+    let recut::Recut { result, must_store, depends_on_links } =
+        recut::recut(&mut graph, result, region, setting);
     let mut operators = needed(&graph, result, region);
     check_heavy(operators.values().filter(|it| !matches!(it.action, Action::Map(_))).count())?;
     for (&id, operator) in &operators {
@@ -104,7 +106,7 @@ pub fn write(
     let mut bare = Vec::from_iter(formulas.iter().cloned().map(Stage::from));
     graph::check_lists(Lists::take_from(&mut bare).bytes())?;
     graph::check_bytes(postcard::experimental::serialized_size(&bare)? as u64)?;
-    Ok((formulas, steps))
+    Ok((formulas, steps, depends_on_links))
 }
 
 /// Refuses too many operators of the kinds that no [chain] holds.

@@ -14,17 +14,28 @@ use super::{
     stack::stack,
     traffic,
 };
-use crate::graph::{Graph, Id};
+use crate::{
+    Setting,
+    graph::{Graph, Id},
+};
 
-/// The operator that takes the place of `result`, and those that must now be stored.
-pub fn recut(graph: &mut Graph, mut result: Id, cells: &Region, copies: u32) -> (Id, Vec<Id>) {
+pub struct Recut {
+    /// The operator that takes the place of the result.
+    pub result: Id,
+    pub must_store: Vec<Id>,
+    pub depends_on_links: bool,
+}
+
+pub fn recut(graph: &mut Graph, mut result: Id, cells: &Region, setting: &Setting) -> Recut {
+    let mut depends_on_links = false;
     let (mut operators, mut stored) = (needed(graph, result, cells), Vec::new());
     let stencils = operators.iter().filter(|(_, it)| matches!(it.action, Action::Stencil(_)));
     for grid in BTreeSet::from_iter(stencils.filter_map(|(&id, _)| graph.grids[id])) {
         let Some(group) = Group::on(graph, &operators, grid) else { continue };
-        let Some(shape) = group.work(graph, &operators, copies).and_then(|it| it.best()) else {
-            continue;
-        };
+        let Some(work) = group.work(graph, &operators, setting) else { continue };
+        let shape = work.best();
+        depends_on_links |= setting.links.is_none() && work.depends_on_links(shape.as_ref());
+        let Some(shape) = shape else { continue };
         let new = group.copy(graph, &operators, &shape);
         stored.extend(group.to_store(&operators, &shape.layout));
         stored.iter_mut().for_each(|id| *id = *new.get(id).unwrap_or(id));
@@ -32,7 +43,7 @@ pub fn recut(graph: &mut Graph, mut result: Id, cells: &Region, copies: u32) -> 
         operators = needed(graph, result, cells);
     }
     stored.retain(|id| operators.contains_key(id));
-    (result, stored)
+    Recut { result, must_store: stored, depends_on_links }
 }
 
 /// The operators of one grid that would move.
@@ -79,13 +90,19 @@ impl Group {
         &self,
         graph: &'a Graph,
         operators: &'a BTreeMap<Id, Operator>,
-        copies: u32,
+        setting: &Setting,
     ) -> Option<Work<'a>> {
         let exchange = |id: &Id| (&operators[id], operators[&operators[id].inputs[0]].dtype.size());
         let upper = self.above.difference(&self.lowest).filter(|id| operators[id].exchanges());
         let all = self.leaves.iter().chain(&self.above);
         let is_stored = |id: &Id| matches!(operators[id].action, Action::Read(_));
+        let is_striped = |id: &Id| match operators[id].action {
+            Action::Read(Stored::Source(source)) => setting.striped.contains(&source),
+            _ => false,
+        };
         Some(Work {
+            links: setting.links,
+            is_striped: self.leaves.iter().all(is_striped),
             layout: graph.layout(self.grid),
             whole: all
                 .clone()
@@ -96,7 +113,7 @@ impl Group {
             leaves: self.leaves.iter().map(|id| &operators[id]).collect(),
             lowest: self.lowest.iter().map(exchange).collect(),
             upper: upper.map(exchange).collect(),
-            in_place: self.stacked(graph, operators, copies),
+            in_place: self.stacked(graph, operators, setting.copies),
         })
     }
 

@@ -6,16 +6,18 @@
 
 use std::{cmp::Reverse, collections::BTreeSet, iter::successors, ops::Range, slice};
 
-use halocline_core::{Action, Cut, Formula, Layout, Operator, Reach, Region, TILE_CELLS, limits};
+use halocline_core::{
+    Action, Cut, Formula, Layout, Links, Operator, Reach, Region, TILE_CELLS, limits,
+};
 
 use super::traffic::{self, USUAL_HELD};
 
 /// For each byte of the tiles that are fetched. A voter has some of them on its own disk.
 const FETCH: f64 = 0.85;
-/// For each byte that is read again for a boundary, by its author and by two witnesses.
-const READ_AGAIN: f64 = 0.5;
-/// For each byte that a further stage writes and reads back.
-const STORE: f64 = 1.3;
+/// For each byte that one voter reads, and sends to the other two.
+const SHARED: f64 = 2.0 / 3.0;
+/// The links are worth timing for so many bytes of cells.
+const LARGE_BYTES: f64 = (256 << 20) as f64;
 /// A new brick may be this many times as large as an old one, which still leaves each node several.
 const GROWTH: u64 = 3;
 /// The most times that each pair of axes is cut afresh.
@@ -23,8 +25,23 @@ const SWEEPS: usize = 4;
 /// So many of the bricks along an axis stand for all.
 const SAMPLES: u64 = 32;
 
+/// What a byte on the disks costs.
+#[derive(Clone, Copy)]
+struct Prices {
+    /// If it is read for the output, where it is.
+    read: f64,
+    /// If it is read again for a boundary, by its author and by two witnesses.
+    read_again: f64,
+    /// If a further stage writes it and reads it back.
+    store: f64,
+}
+
 /// What would move. Each exchange comes with the size of its input's cell.
+#[derive(Clone)]
 pub struct Work<'a> {
+    pub links: Option<Links>,
+    /// Whether its `leaves` are stored with parity.
+    pub is_striped: bool,
     pub layout: &'a Layout,
     /// All the cells that exist.
     pub whole: Region,
@@ -41,6 +58,7 @@ pub struct Work<'a> {
     pub in_place: Vec<Operator>,
 }
 
+#[derive(PartialEq)]
 pub struct Shape {
     pub layout: Layout,
     /// The old bricks with narrower tiles, if the arrays are to be stored in those first. A long window
@@ -63,13 +81,32 @@ impl Work<'_> {
         let axes = BTreeSet::from_iter(reaches().map(|reach| reach.axis));
         let width =
             |axis| reaches().filter(move |it| it.axis == axis).map(|it| it.before + it.after);
-        // Rims serve a halo of one cell.
-        axes.iter().any(|&axis| width(axis).sum::<u64>() > 2).then_some(())?;
+        // Rims serve a halo of one cell, unless their witnesses would have to be sent the brick.
+        let is_wide = axes.iter().any(|&axis| width(axis).sum::<u64>() > 2);
+        (is_wide || self.is_striped && self.links.is_some()).then_some(())?;
         let staying = self.cost_of_staying();
         (staying > FETCH * self.bytes()).then_some(())?;
         let ways = [false, true].into_iter().filter(|&is_narrowed| !is_narrowed || axes.len() == 1);
         let found = ways.filter_map(|is_narrowed| self.search(&axes, is_narrowed));
         found.min_by(|a, b| a.0.total_cmp(&b.0)).filter(|it| it.0 < staying).map(|it| it.1)
+    }
+
+    /// Whether it is large, and some kind of link would give it another shape than this `usual` one.
+    pub fn depends_on_links(&self, usual: Option<&Shape>) -> bool {
+        let differs = |links| Self { links: Some(links), ..self.clone() }.best().as_ref() != usual;
+        self.bytes() >= LARGE_BYTES && Links::ALL.into_iter().any(differs)
+    }
+
+    fn prices(&self) -> Prices {
+        let (read, read_again, store) = match self.links {
+            Some(Links::Slow) => (0.0, 0.15, 0.4),
+            Some(Links::Middling) | None => (0.0, 0.5, 1.3),
+            Some(Links::Fast) => (SHARED, SHARED, 1.3),
+        };
+        match self.is_striped && self.links.is_some() {
+            true => Prices { read: SHARED, read_again: SHARED, store },
+            false => Prices { read, read_again, store },
+        }
     }
 
     fn bytes(&self) -> f64 {
@@ -91,18 +128,20 @@ impl Work<'_> {
         if self.held(&self.layout.cuts) > 2 * USUAL_HELD {
             return f64::INFINITY;
         }
-        let (layout, operators) = (self.layout, self.in_place.clone());
+        let (layout, operators, prices) = (self.layout, self.in_place.clone(), self.prices());
         let formula = Formula { grid: 0, layout: None, operators };
         let cost = |(place, operator): (usize, &Operator)| {
             let size = formula.input_of(place).dtype.size();
             if !self.reads_stored_cells || !formula.makes_own_margins(place, layout) {
-                return exchange(operator, size, layout);
+                return exchange(operator, size, layout, prices);
             }
             let is_along_time = reaches(operator).iter().all(|it| it.axis == layout.time_axis);
             let is_local = is_along_time && layout.deals_columns();
-            traffic::bytes_sent(operator, size, layout) * if is_local { READ_AGAIN } else { FETCH }
+            traffic::bytes_sent(operator, size, layout)
+                * if is_local { prices.read_again } else { FETCH }
         };
-        formula.operators.iter().enumerate().filter(|(_, it)| it.exchanges()).map(cost).sum()
+        let exchanges = formula.operators.iter().enumerate().filter(|(_, it)| it.exchanges());
+        prices.read * self.bytes() + exchanges.map(cost).sum::<f64>()
     }
 
     fn layout_with(&self, sides: &[Side]) -> Layout {
@@ -111,13 +150,14 @@ impl Work<'_> {
     }
 
     fn cost_of_moving(&self, sides: &[Side], is_narrowed: bool) -> f64 {
-        let layout = self.layout_with(sides);
-        let upper: f64 = self.upper.iter().map(|&(it, size)| exchange(it, size, &layout)).sum();
+        let (layout, prices) = (self.layout_with(sides), self.prices());
+        let upper: f64 =
+            self.upper.iter().map(|&(it, size)| exchange(it, size, &layout, prices)).sum();
         let unstored = self.leaves.iter().filter(|it| !matches!(it.action, Action::Read(_)));
         let stored = unstored.map(|it| bytes(it)).sum::<f64>()
             + f64::from(u8::from(is_narrowed) + u8::from(upper > 0.0)) * self.bytes();
         let fetched: f64 = sides.iter().map(|side| side.fetched).product();
-        FETCH * fetched * self.bytes() + STORE * stored + upper
+        FETCH * fetched * self.bytes() + prices.store * stored + upper
     }
 
     /// The cheapest bricks that fit, and their cost.
@@ -226,13 +266,13 @@ fn bytes(operator: &Operator) -> f64 {
 }
 
 /// The cost of an operator's halos or carries, and of making them.
-fn exchange(operator: &Operator, size: usize, layout: &Layout) -> f64 {
+fn exchange(operator: &Operator, size: usize, layout: &Layout, prices: Prices) -> f64 {
     let share = traffic::summarised(operator, layout);
     if share == 0.0 {
         return 0.0;
     }
     let input = operator.reads().cells() as f64 * size as f64;
-    traffic::bytes_sent(operator, size, layout) + READ_AGAIN * share * input
+    traffic::bytes_sent(operator, size, layout) + prices.read_again * share * input
 }
 
 /// On one axis, the cells of the `stored` tiles that the bricks of `cut` and their margins touch.

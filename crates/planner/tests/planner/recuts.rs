@@ -1,7 +1,7 @@
 //! Stencils whose halos are thick move to bricks that suit them, and all others stay.
 
-use halocline_core::{Action, DType, Formula, Labels, Layout, Schema};
-use halocline_planner::Source;
+use halocline_core::{Action, DType, Formula, Labels, Layout, Links, Schema};
+use halocline_planner::{Setting, Source, plan_while};
 use serde_json::{Value, json};
 
 use crate::{planned, stored};
@@ -112,4 +112,28 @@ fn a_box_filter_with_counts_is_one_stencil_on_its_own_grid() {
         panic!()
     };
     assert_eq!((stencils(stage), &stage.layout), (1, &None));
+}
+
+#[test]
+fn slow_links_keep_a_few_passes_in_place_and_fast_ones_or_parity_move_more() {
+    let maps = ocean([64, 1, 1800, 3600], [1, 1, 1800, 3600]);
+    // Whether it moves on slow links, on middling ones and on fast ones.
+    for (source, passes, is_striped, moves) in [
+        (deep(), 1, false, [false; 3]),
+        (deep(), 2, false, [false, true, true]),
+        (deep(), 3, false, [false, true, true]),
+        (deep(), 10, false, [true; 3]),
+        (maps, 10, false, [false, false, true]),
+        (deep(), 1, true, [true; 3]),
+    ] {
+        let steps: Vec<_> = serde_json::from_value(json!([smooth(passes)])).unwrap();
+        let plan = |links| {
+            let striped = is_striped.then_some(0).into_iter().collect();
+            let setting = Setting { copies: 3, links, striped };
+            plan_while(&source, &steps, &setting, &[], &|| true).unwrap()
+        };
+        let (usual, timed) = (plan(None), Links::ALL.map(|links| plan(Some(links))));
+        assert_eq!(timed.each_ref().map(|it| it.formulas[0].layout.is_some()), moves, "{passes}");
+        assert_eq!(usual.depends_on_links, timed.iter().any(|it| it.formulas != usual.formulas));
+    }
 }

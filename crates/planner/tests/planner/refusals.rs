@@ -126,6 +126,15 @@ fn limits_are_named() {
 fn planning_stops_at_the_step_after_its_caller_has_gone() {
     let (steps, asked) = (crate::steps(&vec![json!({"op": "abs"}); 9].into()), Cell::new(0));
     let is_wanted = || asked.replace(asked.get() + 1) < 3;
-    assert!(halocline_planner::plan_while(&crate::sea(), &steps, 3, &[], &is_wanted).is_err());
+    assert!(
+        halocline_planner::plan_while(
+            &crate::sea(),
+            &steps,
+            &halocline_planner::Setting::with_copies(3),
+            &[],
+            &is_wanted
+        )
+        .is_err()
+    );
     assert_eq!(asked.get(), 4);
 }

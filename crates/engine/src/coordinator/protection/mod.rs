@@ -7,7 +7,7 @@ use halocline_catalog::{Overwrite, Precedent, Submission};
 use halocline_core::{Protect, Region, Result, Stage, Stripe, ensure, error};
 
 use self::rule::Demand;
-pub use self::survey::Survey;
+pub use self::survey::{Survey, TimedLinks};
 use super::{arrays::Arrays, stripes::LEAST_NODES};
 use crate::{
     local::{LocalNode, Sharing, Striping},

@@ -1,11 +1,16 @@
 //! Asking a few of a stage's nodes how fast their disks and links are.
 
+use std::time::Duration;
+
 use futures::future::join_all;
-use halocline_core::{Peer, ShardId};
-use tokio::{sync::OnceCell, time::timeout};
+use halocline_core::{Links, Peer, ShardId};
+use tokio::{
+    sync::OnceCell,
+    time::{Instant, timeout},
+};
 
 use crate::{
-    coordinator::arrays::Arrays,
+    coordinator::{Coordinator, arrays::Arrays},
     local::LocalNode,
     timeouts,
     wire::{GetRates, Rates, Spec},
@@ -20,6 +25,28 @@ const LEAST_ANSWERS: usize = 2;
 const PARTS: u64 = 40;
 const LEAST_BYTES: u64 = 2 << 20;
 const MOST_BYTES: u64 = 48 << 20;
+const LEAST_SOURCE_BYTES: u64 = 32 << 20;
+/// How long a planner goes by one timing of the links.
+const LINKS_LIFE: Duration = Duration::from_secs(600);
+
+/// This node's latest timing of the links, and when it was made.
+pub type TimedLinks = tokio::sync::Mutex<Option<(Instant, Links)>>;
+
+impl Coordinator {
+    /// How the links compare with the disks, for a job that reads so many `bytes`. None if it is too
+    /// small to wait for that.
+    pub async fn links(&self, bytes: u64) -> Option<Links> {
+        let nodes = Vec::from_iter(self.local.catalog.members().iter().map(|it| it.peer.clone()));
+        let each =
+            Some(bytes / nodes.len().max(1) as u64).filter(|&it| it >= LEAST_SOURCE_BYTES)?;
+        let mut timed = self.timed_links.lock().await;
+        if timed.is_none_or(|(at, _)| at.elapsed() > LINKS_LIFE) {
+            let Rates { link, disk, .. } = time(&self.local, &nodes, each, |_| Vec::new()).await?;
+            *timed = Some((Instant::now(), Links::of(link, disk)));
+        }
+        timed.map(|(_, links)| links)
+    }
+}
 
 /// What one job has found.
 #[derive(Default)]
@@ -34,7 +61,8 @@ impl Survey {
         arrays: &Arrays,
         source: u64,
     ) -> Option<Rates> {
-        *self.0.get_or_init(|| measure(local, spec, arrays, source)).await
+        let held = |node: &Peer| held_by(node, spec, arrays);
+        *self.0.get_or_init(|| time(local, spec.placement.nodes(), source, held)).await
     }
 
     /// The bytes that a link carries in a second, if the job has had cause to time them.
@@ -43,8 +71,14 @@ impl Survey {
     }
 }
 
-async fn measure(local: &LocalNode, spec: &Spec, arrays: &Arrays, source: u64) -> Option<Rates> {
-    let mut nodes = Vec::from_iter(spec.placement.nodes().iter().filter(|node| {
+/// Times a few of some nodes, which will read the shards that they have `held`.
+async fn time(
+    local: &LocalNode,
+    nodes: &[Peer],
+    source: u64,
+    held: impl Fn(&Peer) -> Vec<ShardId>,
+) -> Option<Rates> {
+    let mut nodes = Vec::from_iter(nodes.iter().filter(|node| {
         local.catalog.hears(node.id) && !local.peers.is_silent(node, timeouts::HEDGE_SILENCE)
     }));
     nodes.sort_by_cached_key(|_| local.platform.host.random());
@@ -54,7 +88,7 @@ async fn measure(local: &LocalNode, spec: &Spec, arrays: &Arrays, source: u64) -
     let mut tests = Vec::new();
     for (at, &node) in tested.iter().enumerate() {
         let from = senders.iter().cycle().skip(at).take(SENDERS.min(senders.len()));
-        let (from, source) = (from.copied().cloned().collect(), held_by(node, spec, arrays));
+        let (from, source) = (from.copied().cloned().collect(), held(node));
         let call = local.peers.send(node, GetRates { from, bytes, source }, None);
         tests.push(timeout(4 * timeouts::RATE_TEST, call));
     }

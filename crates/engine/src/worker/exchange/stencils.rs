@@ -393,7 +393,7 @@ pub async fn ask_for_halo(
     let Exchange { context, plan, .. } = &**exchange;
     let read = plan.operator(operator).inputs.first().copied().unwrap_or(operator);
     if let Some(rims) = ArrayRims::of(exchange, read)
-        && let Some(reply) = Box::pin(rims.own(brick, &region, times)).await
+        && let Some(reply) = rims.own(brick, &region, times).await
     {
         return Ok(reply);
     }

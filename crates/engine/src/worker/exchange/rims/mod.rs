@@ -15,7 +15,7 @@ mod passes;
 
 use std::sync::Arc;
 
-use futures::FutureExt;
+use futures::{FutureExt, future::BoxFuture};
 use halocline_core::{
     Action, BrickId, Counter, DType, Digest, Region, Result, Rim, RimSide, error,
 };
@@ -80,17 +80,25 @@ impl ArrayRims {
     }
 
     /// Some cells from this node's own copy of a thin rim, for its own use. None if it cannot give them.
-    pub async fn own(&self, brick: BrickId, cells: &Region, times: HaloTimes) -> Option<HaloReply> {
-        let Exchange { context, plan, .. } = &*self.exchange;
-        let Action::Read(array) = plan.operator(self.read).action else { return None };
-        let is_here = self.is_everywhere && context.sources.holds(array, brick);
-        let side = self.side_with(brick, cells).filter(|_| is_here && self.is_worth_cutting())?;
-        let id = RimId { read: self.read, brick, times };
-        self.cells(id).ok()??;
-        let found = self.found(id, self.usual_want(brick), None).await.ok()?;
-        let reply = self.reply(found, times, (side, cells)).await?;
-        context.resources.output_account().add(Counter::HalosFromRims, 1);
-        Some(reply)
+    pub fn own<'a>(
+        &'a self,
+        brick: BrickId,
+        cells: &'a Region,
+        times: HaloTimes,
+    ) -> BoxFuture<'a, Option<HaloReply>> {
+        Box::pin(async move {
+            let Exchange { context, plan, .. } = &*self.exchange;
+            let Action::Read(array) = plan.operator(self.read).action else { return None };
+            let is_here = self.is_everywhere && context.sources.holds(array, brick);
+            let side =
+                self.side_with(brick, cells).filter(|_| is_here && self.is_worth_cutting())?;
+            let id = RimId { read: self.read, brick, times };
+            self.cells(id).ok()??;
+            let found = self.found(id, self.usual_want(brick), None).await.ok()?;
+            let reply = self.reply(found, times, (side, cells)).await?;
+            context.resources.output_account().add(Counter::HalosFromRims, 1);
+            Some(reply)
+        })
     }
 
     /// The side of a brick's rim on which all of some cells lie, if the operator reads them.
