@@ -28,6 +28,10 @@ fn main() {
             report(&name, &smooth(passes), &shape, Field::Ocean);
         }
     }
+    for passes in [10, 50] {
+        let name = format!("smooth Celsius, passes = {passes}, sheets of 192 x 320");
+        report(&name, &smooth(passes), &[1, 192, 320], Field::Ocean);
+    }
     let few = rolling(0, 84, Fold::Sum, 84);
     report("rolling sum of 84, one series", &few, &[4096, 1, 1], Field::Simple);
 }

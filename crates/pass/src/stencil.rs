@@ -9,6 +9,9 @@ use halocline_kernels::Scratch;
 
 use crate::{Buffer, OnPause, Tile, run::Runner, sheets::slices};
 
+/// For each cell of the plane that it works on, the smoothing kernel has two of float64, a divisor, and more.
+const PLANE_CELL_BYTES: u64 = 32;
+
 /// Cells of another brick that a stencil's windows reach.
 pub struct Halo {
     region: Region,
@@ -113,7 +116,15 @@ impl Windows {
             StencilKind::Stack(layers) => layers.iter().map(|it| 2 * it.dtype.size()).sum(),
             _ => 0,
         };
+        let plane = match self.stencil.reaches[..] {
+            [down, across] => {
+                let outer = &window.outer;
+                outer.len(down.axis) * outer.cells_over(across.axis..outer.rank())
+            }
+            _ => 0,
+        };
         window.outer.cells() * (3 * operator.dtype.size() + layers) as u64
+            + plane * PLANE_CELL_BYTES
     }
 
     /// It is `Pending` after a program's pause, and after each slice of a sheet but the last.

@@ -159,6 +159,31 @@ fn smoothing_cells_that_are_close_together_matches_the_model() {
     }
 }
 
+/// These stay in float64 between passes, in blocks of land, coast and open sea, unless a cell is infinite.
+#[test]
+fn many_passes_over_wide_seas_match_the_model() {
+    for seed in 0..60 {
+        let rng = &mut Rng::with_seed(seed);
+        let (passes, weight) = (pick(rng, &[5, 12, 13, 26]), pick(rng, &[1.0, 1.0, 2.0, 65535.0]));
+        let op = smooth([1, 2], [false, rng.bool()], passes, weight);
+        let domain = Region::of_shape(&[2, rng.u64(1..50), rng.u64(1..300), pick(rng, &[1, 1, 2])]);
+        let (scale, coast) = (pick(rng, &[1.0, 1e-42, 3e38]), rng.usize(..8000));
+        let mut input = Cells::blank(DType::Float32, &domain);
+        for place in 0..input.len() {
+            let is_land = place % 8000 < coast / 4 || rng.u32(..1000) == 0;
+            let cell = match rng.u32(..40_000) {
+                _ if is_land => f32::NAN,
+                0 => pick(rng, &[f32::INFINITY, f32::NEG_INFINITY]),
+                ..2000 => -0.0,
+                _ => scale * (2.0 * rng.f32() - 1.0).powi(5),
+            };
+            input.set_bits(place, cell.to_bits().into());
+        }
+        let tiles = [random_part(rng, &domain), domain];
+        check(rng, &op, &input, &tiles);
+    }
+}
+
 /// A product with a rounded reciprocal differs from the quotient only there.
 #[test]
 fn means_that_are_nearly_halfway_between_two_floats_match_the_model() {

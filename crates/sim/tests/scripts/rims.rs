@@ -181,26 +181,47 @@ fn two_nodes_that_have_cut_their_rims_wrongly_alike_are_no_quorum() {
 }
 
 #[test]
-fn a_node_takes_halos_from_its_own_thin_rims_and_from_the_keeper_once_those_rot() {
-    let mut setup = Setup { nodes: 3, ..Setup::new(0) };
+fn a_node_is_sent_no_halo_from_a_brick_that_it_stores_unless_its_rim_has_rotted() {
+    let mut setup = Setup { nodes: 5, ..Setup::new(0) };
     (setup.settings.brick_bytes, setup.settings.sharing) = (Some(4 << 20), Sharing::Never);
+    (setup.settings.compress, setup.settings.memory_bytes) = (false, 256 << 20);
     let cluster = Cluster::new(setup);
     play(&cluster, async |client, _| {
         let array = noise(&mut Rng::with_seed(5), &[128, 128, 128], &[128, 64, 64]);
         let (source, _) = committed(client, client.upload("a", array).await).await;
-        let halo_bytes = async || {
-            let counts = derive(client, &source, &json!([smooth()])).await.1.stats.counts;
+        let cells = source.cells;
+        let locating = cluster.ask(0, async move |it| it.catalog().locate(cells, None).await);
+        let placement = locating.await.unwrap().placement;
+        // Each of the four bricks is a shard, and has two neighbours.
+        let lacking = |(taker, giver): (u32, u32)| {
+            let givers = placement.replicas(giver);
+            placement.replicas(taker).iter().filter(|it| !givers.contains(it)).count()
+        };
+        let pairs = (0..4).flat_map(|brick| [(brick, brick ^ 1), (brick, brick ^ 2)]);
+        let least = (pairs.map(lacking).sum::<usize>() * 128 * 64 * 8) as f64;
+
+        let run = async |steps: Value| {
+            let counts = derive(client, &source, &steps).await.1.stats.counts;
             client.remove("b", true).await;
             cluster.sleep(10 * SECOND).await;
-            assert!(counts["bytes_read"] < source.schema.bytes() * 4);
-            counts["halo_bytes_sent"]
+            let readings = counts["bytes_read"] as f64 / source.schema.bytes() as f64;
+            (counts["halo_bytes_sent"] as f64 / least, readings)
         };
-        assert_eq!(halo_bytes().await, 0);
-        let machine = &cluster.machines[0];
-        for (path, size) in rim_files(machine) {
-            (1..8).for_each(|nth| machine.drive().flip_bit(&path, size * nth / 8).unwrap());
+        let passes = |count: u32| json!({"op": "smooth", "dims": ["y", "x"], "passes": count});
+        for (steps, width, most_read) in [
+            (json!([passes(1)]), 1.0, WITH_RIMS),
+            (json!([{"op": "ffill", "dim": "time"}, passes(1)]), 1.0, WITH_RIMS),
+            (json!([passes(2)]), 2.0, 3.0 + WITH_RIMS),
+        ] {
+            let (sent, readings) = run(steps).await;
+            assert!(sent < 1.1 * width && readings < most_read, "{sent:.2}, {readings:.2}");
         }
-        assert!(halo_bytes().await > 0);
+        for machine in &cluster.machines {
+            for (path, size) in rim_files(machine) {
+                (1..8).for_each(|nth| machine.drive().flip_bit(&path, size * nth / 8).unwrap());
+            }
+        }
+        assert!(run(json!([passes(1)])).await.0 > 1.1);
         assert!(suspects(client).await.is_empty());
     });
 }

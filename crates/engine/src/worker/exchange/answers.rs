@@ -48,6 +48,8 @@ pub struct BoundaryId {
     pub operator: usize,
     pub brick: BrickId,
     pub part: BoundaryPart,
+    /// Whether it is only for this node's own bricks, and so has had no witness.
+    pub is_private: bool,
 }
 
 /// How much of a brick's boundary is made in one pass.
@@ -185,6 +187,11 @@ impl Answers {
     /// Whether a boundary is there or under way.
     pub fn has_boundary(&self, id: BoundaryId) -> bool {
         self.memo.has(&(self.context.id, Question::Boundary(id)))
+    }
+
+    /// Whether this node's vote on a boundary is there or under way.
+    pub fn has_finding(&self, subject: &Subject) -> bool {
+        self.memo.has(&(self.context.id, Question::Finding(Digest::of_value(subject))))
     }
 
     pub async fn boundary(

@@ -363,9 +363,7 @@ impl Exchange {
                 Ok(evaluating.await?.hash)
             }
             Subject::Boundary { operator, brick, bands, times } => {
-                let stencil = StencilOperator::new(self, operator)?;
-                let finding = stencil.finding(brick, bands, times, Role::Witness).await?;
-                Ok(finding.hash)
+                StencilOperator::new(self, operator)?.witness(brick, bands, times).await
             }
             Subject::Rim { read, brick, times } => {
                 ArrayRims::witness(self, RimId { read, brick, times }).await

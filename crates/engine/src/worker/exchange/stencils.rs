@@ -5,17 +5,20 @@
 //! Any band that lies on the brick's stored [rim](super::rims) is left to that, and a halo of
 //! about whole tiles is made by its taker, as a [margin](super::margins).
 //!
+//! In an array that may lie in patches, a node takes the halos from a brick that it stores out of a
+//! *private* boundary. That needs no witness, since only the node's own vote on the output rests on it.
+//!
 //! Cache keys are made from the fingerprints of halos, and not from their cells. So a rerun first asks
 //! for fingerprints alone, which cost no reading, and then for cells only at the times that have changed.
 
 use std::sync::Arc;
 
 use futures::{
-    FutureExt, TryFutureExt,
+    FutureExt,
     future::{BoxFuture, try_join, try_join_all},
 };
 use halocline_core::{
-    Action, BrickId, Counter, DType, Operator, Region, Result, Stencil, copy_cells, error,
+    Action, BrickId, Counter, DType, Digest, Operator, Region, Result, Stencil, copy_cells, error,
 };
 use halocline_pass::Goal;
 
@@ -39,6 +42,14 @@ const PART_BYTES: u64 = 16 << 20;
 const KEPT_BOUNDARIES: u64 = 4;
 /// A boundary may wait on the disk only if it has at most one in this many of its brick's cells.
 const SPILLED_SHARE: u64 = 2;
+
+/// Whom a boundary is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Use {
+    AnyNode,
+    /// This node, which first makes it in this role.
+    Private(Role),
+}
 
 /// One stencil of a run's formula.
 pub struct StencilOperator<'a> {
@@ -114,9 +125,59 @@ impl<'a> StencilOperator<'a> {
     }
 
     async fn fetch(&self, brick: BrickId, region: Region, times: HaloTimes) -> Result<Halo> {
-        let asking = ask_for_halo(self.exchange, self.operator, brick, region.clone(), times);
+        let is_private = self.is_private(brick, times);
+        let asking =
+            ask_for_halo(self.exchange, self.operator, (brick, is_private), region.clone(), times);
         let HaloReply { fingerprints, cells } = asking.await?;
         Ok(Halo { region, fingerprints, cells: cells.map(HaloCells::Encoded) })
+    }
+
+    /// Whether this node takes a brick's halos from a private boundary. The replica that gives them to
+    /// other nodes has no need of one.
+    fn is_private(&self, brick: BrickId, times: HaloTimes) -> bool {
+        let Exchange { context, plan, .. } = &**self.exchange;
+        let is_held = |operator: usize| match plan.operator(operator).action {
+            Action::Read(array) => context.sources.holds(array, brick),
+            _ => true,
+        };
+        let is_off_rim = |bands: Vec<Region>| {
+            self.rims()
+                .is_none_or(|rims| bands.iter().all(|it| rims.side_with(brick, it).is_none()))
+        };
+        times == HaloTimes::All
+            && context.local.all_keep_rims(plan.layout())
+            && context.routes.replicas(brick).iter().skip(1).any(|it| it == context.local.me())
+            && plan.formula().in_pass(&[self.operator]).into_iter().all(is_held)
+            && self.bands(brick).is_ok_and(is_off_rim)
+    }
+
+    /// A brick's whole boundary.
+    fn bands(&self, brick: BrickId) -> Result<Vec<Region>> {
+        let plan = &self.exchange.plan;
+        let reads = plan.operator(self.operator).reads();
+        Ok(self.stencil.boundary(&reads, &plan.cells_read(self.operator, brick)?))
+    }
+
+    /// This node's vote on some bands. It keeps their cells if a brick of its own is going to want them.
+    pub async fn witness(
+        &self,
+        brick: BrickId,
+        bands: Vec<Region>,
+        times: HaloTimes,
+    ) -> Result<Digest> {
+        let Exchange { context, plan, answers, .. } = &**self.exchange;
+        let subject =
+            Subject::Boundary { operator: self.operator, brick, bands: bands.clone(), times };
+        let is_here =
+            |(it, _): (BrickId, _)| context.routes.is_stored_here(plan.layout().shard_of(it));
+        if self.is_private(brick, times)
+            && !answers.has_finding(&subject)
+            && let (Some(band), Ok(cells)) = (bands.first(), plan.cells_made(self.operator, brick))
+            && self.wanted(brick, &cells).into_iter().any(is_here)
+        {
+            self.boundary_for(brick, band, times, Use::Private(Role::Witness)).await?;
+        }
+        Ok(self.finding(brick, bands, times, Role::Witness).await?.hash)
     }
 
     /// Makes a halo from stored tiles, wherever they are. Only its fingerprints may be asked for.
@@ -173,7 +234,11 @@ impl<'a> StencilOperator<'a> {
             context.local.platform.host.reached("halo.before_send");
             return Ok(reply);
         }
-        let boundary = self.boundary_for(brick, &region, times).await?;
+        let usage = match taker == context.local.me().id && self.is_private(brick, times) {
+            true => Use::Private(Role::Author),
+            false => Use::AnyNode,
+        };
+        let boundary = self.boundary_for(brick, &region, times, usage).await?;
 
         let (dtype, time) = (self.dtype, plan.time_axis());
         let compress = context.local.settings.compress && taker != context.local.me().id;
@@ -205,17 +270,18 @@ impl<'a> StencilOperator<'a> {
         ArrayRims::of(self.exchange, self.exchange.plan.operator(self.operator).inputs[0])
     }
 
-    /// Checked bands that have a halo: from the memo, or else from the overflow, or else from a pass.
+    /// Bands that have a halo: from the memo, or else from the overflow, or else from a pass.
     async fn boundary_for(
         &self,
         brick: BrickId,
         halo: &Region,
         times: HaloTimes,
+        usage: Use,
     ) -> Result<Arc<Boundary>> {
         let Exchange { plan, answers, overflow, .. } = &**self.exchange;
         let (exchange, operator, dtype) = (self.exchange.clone(), self.operator, self.dtype);
         let (part, bands) = self.bands_for(brick, halo, times).await?;
-        let id = BoundaryId { operator, brick, part };
+        let id = BoundaryId { operator, brick, part, is_private: usage != Use::AnyNode };
         if !answers.has_boundary(id)
             && let Some(cells) = times.clip(halo, plan.time_axis())
             && let Some(boundary) = overflow.read(id, &cells, dtype).await
@@ -226,7 +292,10 @@ impl<'a> StencilOperator<'a> {
         let is_thin = cells * SPILLED_SHARE <= plan.cells_read(operator, brick)?.cells();
         let making = async move {
             let stencil = StencilOperator::new(&exchange, operator)?;
-            let boundary = stencil.make_checked(brick, bands, times).await?;
+            let boundary = match usage {
+                Use::AnyNode => stencil.make_checked(brick, bands, times).await?,
+                Use::Private(role) => stencil.found(brick, bands, times, role).await?,
+            };
             if is_thin && !boundary.bands.is_empty() {
                 exchange.overflow.add(id, &boundary, dtype).await;
             }
@@ -243,9 +312,7 @@ impl<'a> StencilOperator<'a> {
         halo: &Region,
         times: HaloTimes,
     ) -> Result<(BoundaryPart, Vec<Region>)> {
-        let Exchange { context, plan, .. } = &**self.exchange;
-        let reads = plan.operator(self.operator).reads();
-        let mut bands = self.stencil.boundary(&reads, &plan.cells_read(self.operator, brick)?);
+        let (context, mut bands) = (&self.exchange.context, self.bands(brick)?);
         let bytes = bands.iter().map(Region::cells).sum::<u64>() * self.dtype.size() as u64;
         if times == HaloTimes::All
             && bytes * KEPT_BOUNDARIES > context.local.memory.memo.most_bytes
@@ -273,10 +340,9 @@ impl<'a> StencilOperator<'a> {
     ) -> Result<Arc<Boundary>> {
         let (Exchange { context, plan, crosscheck, .. }, operator) =
             (&**self.exchange, self.operator);
-        let make = || self.make_bands(brick, bands.clone(), times, Role::Author).map_ok(Arc::new);
         // Fingerprints alone need no check, since a wrong one can only hide earlier work.
         if times == HaloTimes::None {
-            return make().await;
+            return self.make_bands(brick, bands, times, Role::Author).await.map(Arc::new);
         }
         let claim = Claim {
             subject: Subject::Boundary { operator, brick, bands: bands.clone(), times },
@@ -284,18 +350,27 @@ impl<'a> StencilOperator<'a> {
             witnesses: context.routes.replicas(brick),
             max_wait: plan.max_wait(operator, timeouts::SLOW_SUMMARY),
         };
-        let making = async {
-            match self.finding(brick, bands.clone(), times, Role::Author).await?.boundary {
-                Some(boundary) => Ok(boundary),
-                None => make().await,
-            }
-        };
+        let making = self.found(brick, bands, times, Role::Author);
         crosscheck.check(Role::Author, claim, making, |boundary| boundary.hash()).await
+    }
+
+    /// The cells of a [finding](Self::finding), which take another pass if it has let them go.
+    async fn found(
+        &self,
+        brick: BrickId,
+        bands: Vec<Region>,
+        times: HaloTimes,
+        role: Role,
+    ) -> Result<Arc<Boundary>> {
+        match self.finding(brick, bands.clone(), times, role).await?.boundary {
+            Some(boundary) => Ok(boundary),
+            None => self.make_bands(brick, bands, times, role).await.map(Arc::new),
+        }
     }
 
     /// What this node finds some bands to be. One pass serves it as an author and as a witness, so
     /// a node that is behind gets no more to read when others lose patience with it.
-    pub async fn finding(
+    async fn finding(
         &self,
         brick: BrickId,
         bands: Vec<Region>,
@@ -382,11 +457,12 @@ impl<'a> StencilOperator<'a> {
     }
 }
 
-/// Puts a [`GetHalo`] to a brick's replicas, unless this node's own rim has the answer.
+/// Puts a [`GetHalo`] to a brick's replicas, unless this node's own rim has the answer. It asks itself
+/// first if the boundary `is_private`.
 pub async fn ask_for_halo(
     exchange: &Arc<Exchange>,
     operator: usize,
-    brick: BrickId,
+    (brick, is_private): (BrickId, bool),
     region: Region,
     times: HaloTimes,
 ) -> Result<HaloReply> {
@@ -400,7 +476,8 @@ pub async fn ask_for_halo(
     let (local, account) = (&context.local, context.resources.output_account());
     let call = GetHalo { run: context.id, operator, brick, region, times, taker: local.me().id };
     let max_wait = plan.max_wait(operator, timeouts::SLOW_SUMMARY);
-    let (nodes, grace) = (context.routes.replicas(brick), || context.progress.standstill());
+    let (mut nodes, grace) = (context.routes.replicas(brick), || context.progress.standstill());
+    nodes.sort_by_key(|node| is_private && node != local.me());
     let asking = local.peers.any_with_grace(nodes, &call, max_wait, grace, account);
     let (reply, counts) = asking.await.inspect_err(|it| context.progress.note_failed_call(it))?;
     account.merge(&counts);

@@ -8,6 +8,7 @@
 
 mod mean;
 mod narrow;
+mod repeated;
 #[cfg(target_arch = "x86_64")]
 mod widened;
 
@@ -41,6 +42,7 @@ pub(super) struct Room {
     planes: [Buffer; 2],
     /// That of the last narrow plane, which usually suits the next.
     lattice: Lattice,
+    repeated: repeated::Room,
     #[cfg(target_arch = "x86_64")]
     widened: widened::Room,
 }
@@ -52,7 +54,7 @@ pub(super) fn smooth(
     output: &mut [u8],
     room: &mut Room,
 ) {
-    let Room { cropped, planes, lattice, .. } = room;
+    let Room { cropped, planes, lattice, repeated, .. } = room;
     cropped.resize_with(cropped.len().max(boxes.len()), Buffer::default);
     let pieces: Vec<Piece> = (boxes.iter().zip(cropped))
         .filter_map(|((region, cells), room)| {
@@ -62,6 +64,12 @@ pub(super) fn smooth(
     let mut job = Job { smooth: *smooth, sheets: Sheets::new(smooth, window, to), pieces, done: 0 };
     if dtype == DType::Float32 && smooth.center_weight == 1.0 {
         job.run_narrow(cast_slice_mut(output), planes, lattice);
+    }
+    if dtype == DType::Float32
+        && job.done < job.sheets.planes()
+        && repeated::suits(job.pass(), smooth.passes)
+    {
+        job.run_repeated(cast_slice_mut(output), &mut planes[0], repeated);
     }
     if job.done == job.sheets.planes() {
         return;
@@ -270,11 +278,7 @@ impl Job<'_> {
         let last = (!is_by_rows).then(|| sheets.span());
         let spans: Vec<_> = self.early_parts().map(|it| it.span()).chain(last).collect();
         for number in self.done..sheets.planes() {
-            for Piece { cells, in_box, framed } in &self.pieces {
-                let (start, runs) = in_box.locate(number);
-                let each = Loop { count: runs.count, from: runs.pitch, to: pitch };
-                rows(each, runs.len, &cast_slice(cells)[start..], &mut plane[*framed..], convert);
-            }
+            self.gather(number, plane, convert);
             for span in &spans {
                 let flat = Runs { count: 1, len: span.len(), pitch };
                 pass(&plane[span.start - pitch..], &mut next[span.start..], flat);
@@ -288,6 +292,40 @@ impl Job<'_> {
                 let each = Loop { count: wanted.count, from: pitch, to: wanted.pitch };
                 rows(each, wanted.len, &plane[start..], output, |mean| mean);
             }
+        }
+    }
+
+    /// Copies the pieces of one plane into its frame.
+    fn gather<T: Pod, F: Float>(
+        &self,
+        number: usize,
+        plane: &mut [F],
+        convert: impl Fn(T) -> F + Copy,
+    ) {
+        for Piece { cells, in_box, framed } in &self.pieces {
+            let (start, runs) = in_box.locate(number);
+            let each = Loop { count: runs.count, from: runs.pitch, to: self.sheets.pitch() };
+            rows(each, runs.len, &cast_slice(cells)[start..], &mut plane[*framed..], convert);
+        }
+    }
+
+    /// Writes planes until one has an infinite cell.
+    fn run_repeated(&mut self, output: &mut [f32], frame: &mut Buffer, room: &mut repeated::Room) {
+        let (sheets, pass) = (&self.sheets, self.pass());
+        let spans = Vec::from_iter(self.early_parts().map(|it| it.span()).chain([sheets.span()]));
+        let plane = sheets.frame(f32::MISSING, frame);
+        while self.done < sheets.planes() {
+            self.gather(self.done, plane, |cell: f32| cell);
+            let Some(means) = room.run(pass, plane, &spans) else { return };
+            let (first, wanted) = sheets.locate_alone(self.done);
+            vectorised!(|_| for row in 0..wanted.count {
+                let at = sheets.framed() + row * pass.pitch;
+                let cells = output[first + row * wanted.pitch..][..wanted.len].iter_mut();
+                for ((cell, old), &mean) in cells.zip(&plane[at..]).zip(&means[at..]) {
+                    *cell = if old.is_nan() { f32::MISSING } else { mean as f32 };
+                }
+            });
+            self.done += 1;
         }
     }
 

@@ -97,7 +97,8 @@ impl<'a> RimPasses<'a> {
             let input = match (&this.action, supplied) {
                 (Action::Read(_), _) => {
                     let (brick, all) = (inputs.brick(), HaloTimes::All);
-                    let asking = ask_for_halo(self.exchange, operator, brick, cells.clone(), all);
+                    let asking =
+                        ask_for_halo(self.exchange, operator, (brick, false), cells.clone(), all);
                     let Some(slices) = asking.await?.cells else { return Ok(None) };
                     let tiling = layout.tiling(&cells);
                     let slices =
