@@ -174,7 +174,7 @@ fn many_passes_over_wide_seas_match_the_model() {
             let cell = match rng.u32(..40_000) {
                 _ if is_land => f32::NAN,
                 0 => pick(rng, &[f32::INFINITY, f32::NEG_INFINITY]),
-                ..2000 => -0.0,
+                1..2000 => -0.0,
                 _ => scale * (2.0 * rng.f32() - 1.0).powi(5),
             };
             input.set_bits(place, cell.to_bits().into());

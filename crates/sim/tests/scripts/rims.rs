@@ -213,8 +213,11 @@ fn a_node_is_sent_no_halo_from_a_brick_that_it_stores_unless_its_rim_has_rotted(
             (json!([{"op": "ffill", "dim": "time"}, passes(1)]), 1.0, WITH_RIMS),
             (json!([passes(2)]), 2.0, 3.0 + WITH_RIMS),
         ] {
-            let (sent, readings) = run(steps).await;
-            assert!(sent < 1.1 * width && readings < most_read, "{sent:.2}, {readings:.2}");
+            let (sent, readings) = run(steps.clone()).await;
+            assert!(
+                sent < 1.1 * width && readings < most_read,
+                "{steps}: {sent:.2}, {readings:.2}"
+            );
         }
         for machine in &cluster.machines {
             for (path, size) in rim_files(machine) {

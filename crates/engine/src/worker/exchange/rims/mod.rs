@@ -22,6 +22,7 @@ use halocline_core::{
 use halocline_kernels::tile;
 use halocline_store::{Buffer, SliceName};
 
+use self::finding::Survey;
 pub use self::{
     finding::{FoundRim, RimId, Want},
     passes::RimPasses,
@@ -90,11 +91,14 @@ impl ArrayRims {
             let Exchange { context, plan, .. } = &*self.exchange;
             let Action::Read(array) = plan.operator(self.read).action else { return None };
             let is_here = self.is_everywhere && context.sources.holds(array, brick);
-            let side =
-                self.side_with(brick, cells).filter(|_| is_here && self.is_worth_cutting())?;
+            let side = self.side_with(brick, cells).filter(|_| is_here)?;
             let id = RimId { read: self.read, brick, times };
             self.cells(id).ok()??;
-            let found = self.found(id, self.usual_want(brick), None).await.ok()?;
+            let mut survey = None;
+            if !self.is_worth_cutting() {
+                survey = Some(self.survey(id).await.ok().filter(Survey::has_all_cells)?);
+            }
+            let found = self.found(id, self.usual_want(brick), survey).await.ok()?;
             let reply = self.reply(found, times, (side, cells)).await?;
             context.resources.output_account().add(Counter::HalosFromRims, 1);
             Some(reply)
