@@ -101,7 +101,7 @@ impl Work<'_> {
         let (read, read_again, store) = match self.links {
             Some(Links::Slow) => (0.0, 0.15, 0.4),
             Some(Links::Middling) | None => (0.0, 0.5, 1.3),
-            Some(Links::Fast) => (SHARED, SHARED, 1.3),
+            Some(Links::Fast) => (SHARED, 0.4, 1.3),
         };
         match self.is_striped && self.links.is_some() {
             true => Prices { read: SHARED, read_again: SHARED, store },
@@ -138,7 +138,7 @@ impl Work<'_> {
             let is_along_time = reaches(operator).iter().all(|it| it.axis == layout.time_axis);
             let is_local = is_along_time && layout.deals_columns();
             traffic::bytes_sent(operator, size, layout)
-                * if is_local { prices.read_again } else { FETCH }
+                * if is_local { prices.read_again.max(prices.read) } else { FETCH }
         };
         let exchanges = formula.operators.iter().enumerate().filter(|(_, it)| it.exchanges());
         prices.read * self.bytes() + exchanges.map(cost).sum::<f64>()

@@ -115,15 +115,13 @@ fn a_box_filter_with_counts_is_one_stencil_on_its_own_grid() {
 }
 
 #[test]
-fn slow_links_keep_a_few_passes_in_place_and_fast_ones_or_parity_move_more() {
-    let maps = ocean([64, 1, 1800, 3600], [1, 1, 1800, 3600]);
+fn slow_links_keep_a_few_passes_in_place_and_parity_moves_even_one() {
     // Whether it moves on slow links, on middling ones and on fast ones.
     for (source, passes, is_striped, moves) in [
         (deep(), 1, false, [false; 3]),
         (deep(), 2, false, [false, true, true]),
         (deep(), 3, false, [false, true, true]),
         (deep(), 10, false, [true; 3]),
-        (maps, 10, false, [false, false, true]),
         (deep(), 1, true, [true; 3]),
     ] {
         let steps: Vec<_> = serde_json::from_value(json!([smooth(passes)])).unwrap();

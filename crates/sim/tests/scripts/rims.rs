@@ -183,11 +183,11 @@ fn two_nodes_that_have_cut_their_rims_wrongly_alike_are_no_quorum() {
 #[test]
 fn a_node_is_sent_no_halo_from_a_brick_that_it_stores_unless_its_rim_has_rotted() {
     let mut setup = Setup { nodes: 5, ..Setup::new(0) };
-    (setup.settings.brick_bytes, setup.settings.sharing) = (Some(4 << 20), Sharing::Never);
+    (setup.settings.brick_bytes, setup.settings.sharing) = (Some(8 << 20), Sharing::Never);
     (setup.settings.compress, setup.settings.memory_bytes) = (false, 256 << 20);
     let cluster = Cluster::new(setup);
     play(&cluster, async |client, _| {
-        let array = noise(&mut Rng::with_seed(5), &[128, 128, 128], &[128, 64, 64]);
+        let array = noise(&mut Rng::with_seed(5), &[256, 128, 128], &[256, 64, 64]);
         let (source, _) = committed(client, client.upload("a", array).await).await;
         let cells = source.cells;
         let locating = cluster.ask(0, async move |it| it.catalog().locate(cells, None).await);
@@ -198,7 +198,7 @@ fn a_node_is_sent_no_halo_from_a_brick_that_it_stores_unless_its_rim_has_rotted(
             placement.replicas(taker).iter().filter(|it| !givers.contains(it)).count()
         };
         let pairs = (0..4).flat_map(|brick| [(brick, brick ^ 1), (brick, brick ^ 2)]);
-        let least = (pairs.map(lacking).sum::<usize>() * 128 * 64 * 8) as f64;
+        let least = (pairs.map(lacking).sum::<usize>() * 256 * 64 * 8) as f64;
 
         let run = async |steps: Value| {
             let counts = derive(client, &source, &steps).await.1.stats.counts;

@@ -16,7 +16,7 @@ const LEAST_BYTES: u64 = 32 << 20;
 /// About the bytes of cells that one core takes through one operator in a second. Reading counts as one.
 const CORE_RATE: f64 = 2.5e9;
 /// About the bytes that one core can both send and receive in a second.
-const SENDING_RATE: f64 = 0.5e9;
+pub const SENDING_RATE: f64 = 0.5e9;
 const VOTERS: f64 = 3.0;
 /// The later job that reads an output is taken to be a reduction.
 const LATER_OPERATORS: f64 = 2.0;

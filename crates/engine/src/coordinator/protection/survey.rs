@@ -9,6 +9,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
+use super::rule::SENDING_RATE;
 use crate::{
     coordinator::{Coordinator, arrays::Arrays},
     local::LocalNode,
@@ -41,7 +42,9 @@ impl Coordinator {
             Some(bytes / nodes.len().max(1) as u64).filter(|&it| it >= LEAST_SOURCE_BYTES)?;
         let mut timed = self.timed_links.lock().await;
         if timed.is_none_or(|(at, _)| at.elapsed() > LINKS_LIFE) {
-            let Rates { link, disk, .. } = time(&self.local, &nodes, each, |_| Vec::new()).await?;
+            let Rates { link, disk, cores, .. } =
+                time(&self.local, &nodes, each, |_| Vec::new()).await?;
+            let link = link.min(cores * SENDING_RATE as u64);
             *timed = Some((Instant::now(), Links::of(link, disk)));
         }
         timed.map(|(_, links)| links)
