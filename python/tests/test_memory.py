@@ -36,6 +36,26 @@ def test_a_smoothing_and_a_scan_with_parity_stay_within_the_memory_limit(tmp_pat
             assert peak_mib(cluster) <= 64 + 100
 
 
+def test_parity_that_does_not_fit_in_memory_gives_way_to_copies(tmp_path: Path) -> None:
+    flags = ["--threads", 2, "--memory", "64MiB", "--brick-bytes", "64MiB"]
+    with started(tmp_path / "cluster", *flags, nodes=6) as cluster:
+        shape = {"time": 1024, "lat": 256, "lon": 512}
+        source = halocline.connect(cluster.dir).generate("a", shape, (8, 256, 512))
+        highest = source.cummax("time").submit("b", protect="parity").result(timeout=600)
+        assert highest.protection == "copies"
+        assert peak_mib(cluster) <= 64 + 100
+        expected = np.fmax.accumulate(source.isel(lat=100).read())
+        np.testing.assert_array_equal(highest.isel(lat=100).read(), expected)
+
+
+def test_fifty_passes_of_a_smoothing_stay_within_the_memory_limit(tmp_path: Path) -> None:
+    with started(tmp_path / "cluster", "--threads", 2, "--memory", "256MiB", nodes=6) as cluster:
+        shape = {"time": 4, "lat": 1800, "lon": 3600}
+        source = halocline.connect(cluster.dir).generate("a", shape, (1, 1800, 3600))
+        source.smooth(("lat", "lon"), passes=50).submit("b", protect="parity").result(timeout=600)
+        assert peak_mib(cluster) <= 256 + 100
+
+
 def test_a_reduction_over_many_bricks_stays_within_the_memory_limit(tmp_path: Path) -> None:
     flags = ["--threads", 1, "--memory", "128MiB", "--brick-bytes", 2048]
     with started(tmp_path / "cluster", *flags) as cluster:

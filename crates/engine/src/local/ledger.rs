@@ -88,6 +88,10 @@ impl Use {
         }
     }
 
+    fn is_for_parity(self) -> bool {
+        matches!(self, Self::Rows | Self::FoldedInputs)
+    }
+
     /// The most parts that one user may hold. Work asks for these as far ahead as it can, so without
     /// a limit each would take all of its level.
     fn most_parts(self) -> u64 {
@@ -117,8 +121,8 @@ pub enum Keeper {
 pub enum Shortage {
     /// With what the job holds, and cannot give back without it, it comes to so many bytes.
     Own(u64),
-    /// Other jobs hold the memory, and do not get on either.
-    Others,
+    /// Other jobs hold the memory and do not get on either, or its parity does, which may give way to copies.
+    Passing,
 }
 
 /// Requests of one class never queue behind those of another.
@@ -220,7 +224,11 @@ impl Ledger {
     ) -> Result<Entry, Shortage> {
         let is_jobs = share.job != Share::outside_jobs(0).job;
         if is_jobs && bytes > self.total() {
-            return Err(Shortage::Own(bytes));
+            return Err(if purpose.is_for_parity() {
+                Shortage::Passing
+            } else {
+                Shortage::Own(bytes)
+            });
         }
         let (granted, mut grant) = oneshot::channel();
         let entry = {
@@ -259,9 +267,11 @@ impl Ledger {
     /// What may keep a first request from ever fitting, and how long to hope that it will not.
     fn obstacle(&self, state: &State, entry: &Entry) -> Option<(Shortage, Duration)> {
         let (mut own, mut all, mut holders) = (entry.bytes, entry.bytes, Vec::new());
+        let mut has_parity = false;
         for (&(job, purpose), &bytes) in &state.held_by_job {
             if purpose < entry.queue.purpose {
                 (own, all) = (own + u64::from(job == entry.job) * bytes, all + bytes);
+                has_parity |= job == entry.job && purpose.is_for_parity();
                 holders.push(job);
             }
         }
@@ -272,11 +282,12 @@ impl Ledger {
             later.any(|(&(_, purpose), _)| purpose != Use::Spare)
         };
         if own > self.total() {
-            return (!gets_on(entry.job)).then_some((Shortage::Own(own), OWN_PATIENCE));
+            let shortage = if has_parity { Shortage::Passing } else { Shortage::Own(own) };
+            return (!gets_on(entry.job)).then_some((shortage, OWN_PATIENCE));
         }
         let is_oldest = holders.iter().all(|&job| job >= entry.job);
         (all > self.total() && !holders.into_iter().any(gets_on))
-            .then_some((Shortage::Others, PATIENCE * (1 + u32::from(is_oldest))))
+            .then_some((Shortage::Passing, PATIENCE * (1 + u32::from(is_oldest))))
     }
 
     /// Room that is free now, and that no work at its level is waiting for.

@@ -38,7 +38,7 @@ impl MemoryUse {
         let entry = self.ledger.reserve(self.purpose, share, bytes).await;
         entry.map(Reservation::of).map_err(|shortage| match shortage {
             Shortage::Own(bytes) => refusal(&self.ledger, bytes),
-            Shortage::Others => error!(Unavailable, "other jobs hold a node's memory; {REMEDY}"),
+            Shortage::Passing => error!(Unavailable, "other work fills a node's memory; {REMEDY}"),
         })
     }
 
@@ -286,6 +286,14 @@ mod tests {
         let refusal = memory.buffers.reserve_share(job, 400 * MIB).await.err().unwrap();
         assert!(Memory::is_refusal(&refusal) && !refusal.is_retryable());
         assert!(refusal.message.contains("needs 1200 MiB at once"), "{refusal}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_job_that_lacks_room_only_for_parity_may_try_again() {
+        let (memory, job) = (Memory::new(LIMIT), of_job(1));
+        assert!(memory.rows.reserve_share(job, LIMIT + 1).await.err().unwrap().is_retryable());
+        let _row = memory.rows.reserve_share(job, 400 * MIB).await.unwrap();
+        assert!(memory.buffers.reserve_share(job, 700 * MIB).await.err().unwrap().is_retryable());
     }
 
     #[tokio::test(start_paused = true)]
