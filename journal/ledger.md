@@ -30,8 +30,34 @@ Two cores with 8 GiB now get 2 GiB. Under a limit of 512 MiB, a node with 32 thr
 
 These were reasoned about, and only the last was built.
 
-**It is not a strict bound.** First requests are granted whatever is held, so several large ones at once can pass it. A request above a sixteenth of the memory therefore waits while other work drains, and new large work waits for it.
-It goes ahead only once nothing has come free for 250 ms, which is when its own job's other pieces fill the memory. Reservations are also estimates, and the allocator's own waste is [held down separately](memory.md).
+At first it was not a strict bound. A large first request went ahead once nothing had come free for 250 ms, which a slow disk brings about as easily as a full memory.
+
+## Making it a bound
+
+A first request of over 16 MiB is now granted only if it fits, and other large work drains meanwhile. Later uses always end, so it can wait for those for ever. Only earlier ones can be in its way:
+
+| What is in the way | After a standstill of | The job |
+|---|---|---|
+| Its own halos and summaries | 2 s | Fails, with their sum |
+| Its own rows of parity | 2 s | Has a task fail, so the stripe gives way to copies |
+| Other jobs that do not get on either | 15 s, or 30 for the oldest | Has a task fail, which is tried again |
+
+The last row also breaks any circle between nodes, so no order for the whole cluster is needed. The memo and the cache of stretches are *keepers*: they note what they hold, and drop it when a reservation needs the room.
+Stretches that are read for borrowers, a boundary's bands, its copies on the way to the disk and a sheet's working planes are now reserved too.
+
+| Option | Why not |
+|---|---|
+| Drop a brick's inputs, and ask again for them and its pass at once | The pass would be reserved while the brick waits for summaries, so more jobs would be refused |
+| Build a pass at the start of each run, to learn its size | A second way to build one, and tables' windows would still be missing |
+| Grant nothing while the resident size is near the limit | A voter whose catalog has grown would run one pass at a time for good. A job's start is also over before the next sample |
+
+These were reasoned about, and not built. The first version refused a row that was larger than the memory, and so failed a job with parity that had peaked at 113 MiB with a limit of 64. Hence the second row above.
+
+**Fifty passes did not take twice `--memory` again,** with or without these changes. With 512 MiB, twelve nodes and parity, the rig peaked at 428 MiB before and 436 after, and local nodes at 559 before. So the [earlier figure](wide-halos.md) was not explained, and the new test only guards it.
+No real plan was found whose pieces fit only one by one, probably because the planner keeps halos thin. That refusal is tested on the ledger alone.
+
+**What is still outside it.** First requests of up to 16 MiB are always granted, and so in the end is work that belongs to no job. Sixty jobs at once peaked at 180 MiB with a limit of 64, and 241 with 128, against 172 and 242 before.
+An idle node had 88 to 95 of that, of which 60 were the program's own file. Its code is 76 MB, and the kernel maps far more of it than runs.
 
 ## What the tests found
 
@@ -51,4 +77,3 @@ Five nodes ran sixty jobs of every kind at once, on awkward shapes. These are th
 | With the ledger | 196 | 241 | 345 |
 
 So in this mix the ledger lowered no peak, and at 128 MiB or less both builds pass the limit and the program's 100 MiB. In a later mix of forty scans and smoothings, five nodes peaked at 159 with 64 and two threads, and 220 with 128 and four. Of each, 62 was the program's own file, and an idle node's heap was 20 to 24. What holds the rest in the first mix was not traced. Count allocations by use next, and look first at the allocator's heaps for each thread.
-`read_early` and `taken_early` are still plain budgets outside the ledger, of 3 parts in all, until the one supply deletes them.

@@ -58,13 +58,19 @@ Clients' reads still use `GetTiles`, but a node's readers that want the same run
 A run is kept, for a second and within the ledger, only if a second reader came while it was on its way. A cache of everything that was read would hide a copy's damage from the next read, and be flushed by every large one.
 It has not been timed on real processes.
 
+## Two calls remain
+
+The cache is now [in the ledger](ledger.md#making-it-a-bound), and checks read stretches too, which deleted the platform's own prefetching and its lending of cores. **`GetTiles` was not merged with `GetStretch`, and the lines hardly fell.**
+The files that had 5,700 lines in 7232c914 had 6,343 before this change and 6,276 after it and the work beside it, with their tests.
+
+A client's read has no index, and wants each tile's hash and box, cut to its cells. A pass has the index, and wants bare bytes that are kept for its voters. One call would need the fields and the replies of both, or a further round trip for every read.
+Sending all of `GetTiles` through the disk's queue would save about 30 lines. Doing that to checks failed four tests in the simulator, until short bricks were again read on a core, and clients' reads are nearly all short.
+
 ## What to do next
 
 1. **Win back the cummax on `even`,** on a quiet machine. In single runs at a load of 60 to 100, the defaults read 1.54, 1.80 and 1.89 sources. `LEAST_STRETCHES` of 6 read 1.74, a window of 48 stretches 1.79, and a disk that is spare only below 0.3 of its backlog 1.74.
    That shows nothing, and none was kept. Also try taking stretches for passes that have no turn yet, which gained the agenda 3%.
-2. **Move the bytes inside computing turns.** A stretch still costs two tasks and a hop through a message thread at each end. The window is the place for that: it could own one stream to each supplier, and poll it on the computing thread.
-   Longer stretches for stripes, and direct reads by a holder, should be tried first, since each is a few lines.
-3. **Put copies and clients' reads on the same call.** They still use `GetTiles`, which opens the brick for each run and reads on a computing thread. `GetStretch` needs a run for its account and its open bricks, so those must first belong to the node.
-4. **Let the ledger count the cache.** It shrinks to what is unreserved only when a stretch is added, and keeps a sixteenth of `--memory` in any case. Reads for other nodes are bounded only by those nodes' windows.
-5. **Have a lender put borrowers first.** Only the taker's link does.
-6. **Time an array four times as large,** and a node with eight disks. Then delete the prefetching in `real/stream.rs`, by moving the scrub to windows.
+2. **Move the bytes that are sent inside computing turns.** A stretch still costs two tasks and a hop through a message thread at each end. Try longer stretches for borrowers and stripes first.
+3. **Have one proxy and one window.** Jobs and repair each choose a proxy in their own way, and a table's `Sequence` repeats the window's queue.
+4. **Have a lender put borrowers first.** Only the taker's link does.
+5. **Time a node with eight disks.**
