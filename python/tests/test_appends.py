@@ -40,13 +40,13 @@ def test_monthly_means_follow_an_archive(client: halocline.Client) -> None:
 
 
 def test_other_means_of_an_archive_do_not_hide_its_monthly_ones(client: halocline.Client) -> None:
-    whole = sea(9001)
-    archive = client.put("decades", whole[:-1], chunks={"time": 1})
+    whole = sea(3001)
+    archive = client.put("decade", whole[:-1], chunks={"time": 1})
     archive.resample(time="MS").mean().submit("each-month").result()
     others = [archive, archive.resample(time="YS"), archive.groupby("time.month")]
     for number, other in enumerate(others):
         other.mean("time").submit(f"other-means{number}").result()
-    archive = client.put("decades", whole[-1:], append_dim="time")
+    archive = client.put("decade", whole[-1:], append_dim="time")
     job = archive.resample(time="MS").mean().submit("each-month")
     xr.testing.assert_allclose(
         job.result().to_xarray(), whole.resample(time="MS").mean(), atol=1e-6

@@ -142,8 +142,9 @@ def test_a_put_computes_each_dask_chunk_once_if_it_has_room(
 @pytest.mark.parametrize("steps", [0, 30])
 @pytest.mark.parametrize("chunks", [{"time": -1, "lat": 6}, {"time": 50}, {"time": 7, "lon": 50}])
 def test_a_put_computes_the_source_of_a_rechunked_array_once(
-    client: halocline.Client, chunks: dict[str, int], steps: int
+    client: halocline.Client, monkeypatch: pytest.MonkeyPatch, chunks: dict[str, int], steps: int
 ) -> None:
+    monkeypatch.setattr(_spool, "BATCH_BYTES", 200_000)
     computed: Counter[int] = Counter()
     data = maps(150, computed).chunk(time=75 if "lat" in chunks else 10).chunk(chunks)
     for _ in range(steps):
@@ -154,8 +155,10 @@ def test_a_put_computes_the_source_of_a_rechunked_array_once(
 
 
 def test_distributed_workers_compute_the_source_of_a_rechunked_array_once(
-    client: halocline.Client, tmp_path: Path
+    client: halocline.Client, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
 ) -> None:
+    monkeypatch.setattr(_spool, "BATCH_BYTES", 200_000)
+
     def note(block: NDArray[Any], block_id: tuple[int, ...]) -> NDArray[Any]:
         with (tmp_path / str(block_id[0])).open("a") as file:
             file.write("x")

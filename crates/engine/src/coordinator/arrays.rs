@@ -357,3 +357,18 @@ fn replicas_of(placements: &[&Placement], shard: u32) -> Vec<Peer> {
     let mut choices = placements.iter().map(|placement| placement.replicas(shard));
     choices.find(|replicas| !replicas.is_empty()).or_else(borrowed).unwrap_or_default()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_selection_widens_to_its_tiles_but_not_past_a_brick() {
+        let cuts =
+            vec![Cut { chunk: 8, brick: 64, tile: 32 }, Cut { chunk: 90, brick: 45, tile: 32 }];
+        let layout = Layout::of_cuts(cuts, &Region::of_shape(&[128, 90]), 0, 1);
+        let widened = |cells: [Range<u64>; 2]| whole_tiles(&layout, &Region::from_iter(cells));
+        assert_eq!(widened([70..71, 40..41]), Region::from_iter([64..96, 32..45]));
+        assert_eq!(widened([31..33, 44..46]), Region::from_iter([0..64, 32..77]));
+    }
+}
