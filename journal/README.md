@@ -108,6 +108,8 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Restarts in mid-job](restarts.md) | A run lists its finished bricks, and goes on from that list |
 | [Late votes](late-votes.md) | Spares take a late node's queue from the front, and it works from the back |
 | [The walls before 788 TB](walls.md) | Bricks, shards, reports and finished stages |
+| [Repair ahead of jobs](repair-first.md) | One copy of what has no margin goes first, and a stripe's nodes rebuild in turn |
+| [The bad hour](bad-hour.md) | A lab's work under every kind of fault |
 | [Sick machines](slow-nodes.md) | A node's disk and cores are compared with its peers' |
 | [One scheduler](scheduler.md) | Work goes to the node that would finish it soonest, and the late node does it last |
 | [Sick machines beside stripes](sick-stripes.md) | Losers are stopped, slow nodes get trials, and links are judged |

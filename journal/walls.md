@@ -14,10 +14,39 @@ These were found by reading. No job of that size has been run: 2^24 bricks are a
 For the last, renewing the leases of finished stages would have been less code. But the dead coordinator's own votes would still be made again, and its successor would not know the substitutes.
 A record in the catalog would also outlast a restart of all nodes, which this does not. It would have put 50 bytes for each shard of each running job into the snapshots.
 
+## Measured since
+
+**A worker's costs follow its own bricks.** Six nodes of two threads ran a cumsum over bricks of 2 KiB, with `--memory 256MiB` (b37e4320, one run each, answers not checked). An array of 788 TB on 1,000 nodes has about as many bricks a node as the last row.
+
+| Bricks | On each node | CPU seconds: the coordinator's node; the others | Most memory, MiB |
+|---|---|---|---|
+| 8,192 | 4,096 | 4.0; 3.5 to 4.4 | 148 |
+| 32,768 | 16,384 | 16.8; 13.6 to 17.7 | 177 |
+| 98,304 | 49,152 | 49.5; 43.2 to 47.5 | 200 |
+
+That is 0.9 ms and 1.2 KB for each brick on a node. **A mean of the first array was another wall.** It opened all its leaves at once, since it counted only their totals. Each node passed 1 GiB, and stopped answering.
+
+**The coordinator's costs follow the open shards.** `coordinator/tally/large.rs` plays a stage of a minute to the real tally, with no messages. These are shares of one core, in a build with little optimisation, while a tick still came every 100 ms.
+
+| Nodes | Shards | Ticks | Reports | Polls |
+|---|---|---|---|---|
+| 100 | 800 | 3% | 1% | 1% |
+| 300 | 2,400 | 15% | 3% | 5% |
+| 1,000 | 4,000 | 29% | 4% | 9% |
+| 100 | 8,000 | 37% | 11% | 11% |
+
+Losing two of 100 or 300 nodes changed none of that by more than two points. At those rates 8,000 shards on 1,000 nodes would have filled most of a thread.
+
+| Wall | What was done |
+|---|---|
+| An upload's manifests were sent in every poll, and hashed at every tick | A task is sent until a report lists it, and the hash is kept |
+| An archive that grew by appends kept the shards of its last rewrite | It is rewritten once more as its shards pass 32 GiB, if that gives four times as many. Giving every growing array 32 shards a node from the start would cost each append their syncs. Only the choice of layout is tested at that size |
+| A new cluster's leader changed with no fault | It could not be repeated. Three new clusters of 24 nodes on one core, and three of 12 with links of 2 MB/s, each kept their leader through three jobs |
+
 ## What is left
 
-- **An archive that grows by appends keeps the shards of its last rewrite.** Rewriting it for more shards would make one nightly append copy the whole archive, so that was not built.
+- **An archive whose shards are already past 64 GiB keeps them,** since one nightly append would otherwise copy all of it.
+- A shard stays on one drive. A large array has 12 to 96 on each node, so eight drives may be unevenly used by up to a third. Splitting a shard would break the links between versions.
 - **Local carries need twice as many columns on a node as it has cores.** By arithmetic, 788 TB has hundreds of thousands of columns, which is enough for 1,000 servers of 64 cores. 40 TB falls back to the tree on several hundred such servers. The threshold was left, since nothing here could measure a better one.
-- A failed task's list of unfinished bricks, and an upload's manifests, are still sent in every poll.
+- A failed task's list of unfinished bricks is sent in every poll until the task is given again. That is about 5 KB a shard at 788 TB.
 - Placing a new array weighs every shard against every group, which is 144 million steps on 1,000 nodes. It runs once, on a computing thread.
-- The tally's work on a change of members still grows as shards times nodes.

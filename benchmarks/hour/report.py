@@ -24,7 +24,16 @@ def report(folder: Path) -> bool:
     marks = [line.split(maxsplit=1) for line in (folder / PERIODS).read_text().splitlines()]
     (_, first), *later = sorted((min(float(at), start + seconds), name) for at, name in marks)
     periods = list(pairwise([(start, first), *later, (start + seconds, "")]))
-    columns = ["Period", "Seconds", *KINDS.values(), "Failed", "No margin", "Short", "Silent"]
+    columns = [
+        "Period",
+        "Seconds",
+        *KINDS.values(),
+        "Failed",
+        "New leaders",
+        "No margin",
+        "Short",
+        "Silent",
+    ]
     print("Waits are in seconds, as typical / slowest 1% (number). So are the last three columns.")
     print("\n|", " | ".join(columns), "|\n" + "|---" * len(columns) + "|")
     for (begin, name), (end, _) in [*periods, ((start, "all"), (start + seconds, ""))]:
@@ -62,7 +71,15 @@ def _row(lines: list[Json], begin: float, end: float) -> list[str]:
     waits = [_waits([line for line in due if line["kind"] == kind]) for kind in KINDS]
     failed, spent = sum("error" in line for line in due), _time_in_states(lines, begin, end)
     times = [spent["no margin"], spent["no margin"] + spent["one loss"], spent["silent"]]
-    return [f"{end - begin:.0f}", *waits, str(failed), *(f"{it:.1f}" for it in times)]
+    counts = [str(failed), str(sum(begin <= at < end for at in _changes_of_leader(lines)))]
+    return [f"{end - begin:.0f}", *waits, *counts, *(f"{it:.1f}" for it in times)]
+
+
+def _changes_of_leader(lines: list[Json]) -> list[float]:
+    seen = (line for line in lines if line["kind"] == "status" and "saw" in line)
+    return [
+        new["at"] for old, new in pairwise(seen) if old["saw"]["leader"] != new["saw"]["leader"]
+    ]
 
 
 def _waits(lines: list[Json]) -> str:
