@@ -21,5 +21,5 @@ Twelve nodes in four racks had disks and links of 40 MB/s, at loads of 100 to 16
 | rack | 50 | 20.5 / 60.1 (150) | 32.1 / 39.4 (2) |  | 1.8 / 6.66 (274) | 0 | 0 | 1.0 | 49.7 | 0.0 |
 | all | 300 | 7.58 / 71.7 (911) | 14 / 39.4 (17) | 17 / 78.6 (8) | 1.07 / 15.6 (1565) | 0 | 4 | 5.3 | 122.2 | 15.2 |
 
-No job or read failed, 113 outputs equalled the reference, and a history of 17,126 calls broke no rule. The lost rack was still being repaired when the load ended.
+No job or read failed, 113 outputs equalled the reference, and a history of 17,126 calls broke no rule. The new leader in `slow` is the power cut's, seen by a call that began just before it. The lost rack was still being repaired when the load ended.
 An earlier run, at a load of about 100, had no failure either. Its small jobs waited 1.9 / 22 s, and its rack was repaired in 24 s, of which ten were `--dead-after`.
