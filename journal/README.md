@@ -99,6 +99,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Folds and joined faces](seams.md) | A window is a list of real boxes |
 | [Repeated stencils](cascades.md) | One operator, which gathers its own margin |
 | [Wide halos and long windows](wide-halos.md) | A layout for the one stage, and margins from stored tiles |
+| [Patches of the map](patches.md) | A sample of the land, chains of overlapping replica sets, and thin rims on every replica |
 | [Scans without a second reading](loaded-bricks.md) | A brick is loaded once, for its total and its output |
 | [Jobs on one source](convoys.md) | A convoy did not pay, and was removed |
 | [Parity](parity.md), [its rows](parity-rows.md), [its faults](parity-faults.md), [its speed](parity-speed.md) | Keepers fold the tiles that they compute |
