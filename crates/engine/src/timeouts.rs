@@ -64,8 +64,6 @@ pub const STANDSTILL: Duration = seconds(2);
 pub const SLOW_READ: Duration = seconds(3);
 /// For a total or a halo. It is multiplied by the number of exchanges that the value waits for.
 pub const SLOW_SUMMARY: Duration = seconds(3);
-/// How long a brick that asks for its halos keeps later ones from asking for theirs.
-pub const HALO_TURN: Duration = seconds(2);
 /// For a shard. Four times what the other nodes took is added to it.
 pub const SLOW_TASK: Duration = seconds(3);
 /// For tiles of an import. Their reader may have many files to read first, and a second reader would

@@ -101,7 +101,8 @@ impl Work<'_> {
         let (read, read_again, store) = match self.links {
             Some(Links::Slow) => (0.0, 0.15, 0.4),
             Some(Links::Middling) | None => (0.0, 0.5, 1.3),
-            Some(Links::Fast) => (SHARED, 0.4, 1.3),
+            // Voters share both readings, and this is what they are seen to send for that.
+            Some(Links::Fast) => (SHARED, 0.3, 1.3),
         };
         match self.is_striped && self.links.is_some() {
             true => Prices { read: SHARED, read_again: SHARED, store },

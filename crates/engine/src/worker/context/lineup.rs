@@ -18,7 +18,6 @@ type Place = (usize, u32);
 pub struct Lineup {
     places: Mutex<BTreeMap<BrickId, Place>>,
     line: Line<Place>,
-    asking: Line<Place>,
 }
 
 impl Lineup {
@@ -35,12 +34,6 @@ impl Lineup {
     pub async fn in_order<F: Future>(&self, brick: BrickId, turn: impl Fn() -> F) -> F::Output {
         let Some(place) = self.place(brick) else { return turn().await };
         self.line.wait(place, turn).await
-    }
-
-    /// The same in a line of their own, for turns at asking other nodes.
-    pub async fn asking<F: Future>(&self, brick: BrickId, turn: impl Fn() -> F) -> F::Output {
-        let Some(place) = self.place(brick) else { return turn().await };
-        self.asking.wait(place, turn).await
     }
 
     /// The same in the order of the bricks' numbers.

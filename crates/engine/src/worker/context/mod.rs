@@ -85,8 +85,7 @@ impl Context {
         let bricks =
             (spec.layout.positions(&spec.stage.output).cells() as f64 * part).ceil() as u64;
         let priority = Priority::of_job(bytes, most_left);
-        let resources =
-            Resources::new(local.clone(), id, (spec, bricks), (priority, access), &stopwatch);
+        let resources = Resources::new(local.clone(), id, spec, (priority, access), &stopwatch);
         let account = resources.output_account();
         let sources = Sources::new(&local, &plan, access, spec, account);
         Self {

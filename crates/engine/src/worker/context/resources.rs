@@ -3,27 +3,19 @@
 //! A run has only a few turns of each kind. That keeps the cores and the disk busy, and it stops a
 //! large job from queueing all its bricks for the node's memory ahead of a small one.
 
-use std::pin::pin;
-
 use halocline_core::{BrickId, Counters, Result};
 use halocline_platform::{Access, Account, Activity, Priority, Share, Stopwatch};
-use tokio::{
-    sync::{Semaphore, SemaphorePermit},
-    time::timeout,
-};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::lineup::Lineup;
 use crate::{
     crosscheck::Role,
     local::{Budget, DEPTHS, LocalNode, Reservation},
-    timeouts::HALO_TURN,
     wire::{RunId, Spec, StripePlan},
 };
 
 /// The further turns of each kind that keep a further disk busy.
 const TURNS_A_DISK: usize = 3;
-/// One in so many of a node's bricks may ask for halos at once. Fewer would wait out each round trip.
-const HALO_WAVES: usize = 8;
 
 /// The passes for other bricks that one run may have under way.
 pub fn summaries_at_once(local: &LocalNode) -> usize {
@@ -39,7 +31,6 @@ pub struct Resources {
     borrowed_turns: Semaphore,
     /// Further turns for the bricks that other nodes wait to start.
     followed_turns: Semaphore,
-    halo_turns: Semaphore,
     lineup: Lineup,
     summary_turns: Semaphore,
     /// An author and its witnesses keep the same order, and so can share their reading.
@@ -50,11 +41,10 @@ pub struct Resources {
 }
 
 impl Resources {
-    /// The node will make about so many `bricks`.
     pub fn new(
         local: LocalNode,
         id: RunId,
-        (spec, bricks): (&Spec, u64),
+        spec: &Spec,
         (priority, access): (Priority, Access),
         timer: &Stopwatch,
     ) -> Self {
@@ -74,7 +64,6 @@ impl Resources {
             output_turns: Semaphore::new(cores + 2 + lanes + for_disks + for_reads),
             borrowed_turns: Semaphore::new(cores + 2),
             followed_turns: Semaphore::new(cores),
-            halo_turns: Semaphore::new((cores + 2 + for_disks).max(bricks as usize / HALO_WAVES)),
             lineup: Lineup::default(),
             summary_turns: Semaphore::new(summaries_at_once(&local)),
             summary_lineup: Lineup::default(),
@@ -129,18 +118,6 @@ impl Resources {
     /// The same for a brick whose source is on other nodes.
     pub async fn borrowed_turn(&self) -> SemaphorePermit<'_> {
         self.borrowed_turns.acquire().await.expect("turns are never closed")
-    }
-
-    /// Asks for a brick's halos in its turn. If all bricks asked at once, a slow link would bring the last
-    /// halo of each only near the end, and the disk would be idle until then. One that is late gives way.
-    pub async fn in_halo_turn<T>(&self, brick: BrickId, asking: impl Future<Output = T>) -> T {
-        let turn = self.lineup.asking(brick, || self.halo_turns.acquire()).await;
-        let mut asking = pin!(asking);
-        if let Ok(halos) = timeout(HALO_TURN, &mut asking).await {
-            return halos;
-        }
-        drop(turn);
-        asking.await
     }
 
     /// Waits for a turn at a pass over a brick that other bricks wait for.

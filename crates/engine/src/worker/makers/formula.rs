@@ -75,8 +75,8 @@ impl FormulaMaker {
             };
             let memory = self.reserve_inputs(brick).await?;
             let total = place.ticket.as_ref().map(|_| self.exchange.summarise_ahead(brick));
-            let gathering = self.gather_in_turn(brick, halos);
-            let inputs = join(gathering, OptionFuture::from(total)).await.0?;
+            let inputs =
+                join(self.gather_inputs(brick, halos), OptionFuture::from(total)).await.0?;
             let (key, term) =
                 (plan.brick_key(brick, inputs.output_key()), PendingTerm::of(&inputs));
             let lock = self.reuse.lock(key.cache_key).await;
@@ -207,21 +207,6 @@ impl FormulaMaker {
             ticket = self.exchange.ticket(brick) => ticket,
         };
         Place { column_turn, ticket, ..Place::default() }
-    }
-
-    /// Gathers a brick's inputs. If those are only halos, earlier bricks get theirs first.
-    async fn gather_in_turn(&self, brick: BrickId, halos: HaloFetch) -> Result<BrickInputs> {
-        let (context, shard) = (&self.context, self.plan.layout().shard_of(brick));
-        let gathering = Box::pin(self.gather_inputs(brick, halos));
-        let takes_turns = halos == HaloFetch::Now
-            && !context.resources.output_account().priority().is_small()
-            && context.stripes.of(shard).is_none()
-            && self.plan.exchanges_only_halos();
-        if takes_turns {
-            context.resources.in_halo_turn(brick, gathering).await
-        } else {
-            gathering.await
-        }
     }
 
     /// Waits for whatever the brick needs from other nodes.

@@ -75,13 +75,6 @@ impl FormulaPlan {
         self.depths[operator]
     }
 
-    /// Whether its only exchange is one stencil's, and other nodes make the halos.
-    pub fn exchanges_only_halos(&self) -> bool {
-        let mut all = self.formula.operators.iter().enumerate().filter(|(_, it)| it.exchanges());
-        matches!((all.next(), all.next()), (Some((at, Operator { action: Action::Stencil(_), .. })), None)
-            if !self.formula.makes_own_margins(at, self.layout()))
-    }
-
     /// How long to wait for an operator's summary, if each exchange below it may take `for_one` too.
     pub fn max_wait(&self, operator: usize, for_one: Duration) -> Duration {
         for_one * (1 + self.depths[operator] as u32)
