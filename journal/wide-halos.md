@@ -89,13 +89,51 @@ Turns at asking were built against the second, in 8bdbde8e, and removed. The fir
 | 24 nodes, in separate sittings | 5.7, 5.4 | 33.4, 2.3 | 13.7, 1.2 |
 | 12 nodes, side by side | 10.7 | 19.1, 0.9 | 29.2, 1.3 |
 
+**The turns were tried again** in f9dc908a, and removed again. On 12 nodes with half the usual array, in turn, one pass took 16, 41 and 55 s without them, and 36, 45 and 19 with them. The median node took 15 to 19 s either way.
+Every run but the quickest had substitutes, whose borrowing needs links that the halos have already filled.
+
+## Planning by the links
+
+On `flash`, with half the usual array, two passes took 31 and 32 s with release 0.5.0, which stays and sends 1.5 sources. Moving them took 59 s in one run, and sent 2.8. **So that was a regression.**
+
+A large plan now says whether any kind of link would change it. Only then does the node time the links, as [the choice of parity](parity-choice.md) does, and plan again. Its witnesses are sent the verdict, which is slow, middling or fast.
+A rerun after an append takes whichever verdict keeps its output's layout. Two passes then stay on `flash`, and took 31 and 29 s in turn with 0.5.0. An earlier run had five substitutes, and took 54.
+
+| A byte's price | Read for the output | Read again for a boundary | Stored by a further stage |
+|---|---|---|---|
+| Slow links, under 0.3 of the disks | 0 | 0.15 | 0.4 |
+| Middling, or not timed | 0 | 0.5 | 1.3 |
+| Fast, from 0.6 | 0.67 | 0.3 | 1.3 |
+| A source with parity, on any links | 0.67 | 0.67 | |
+
+The price of reading again on fast links was first 0.67, and that moved too much. With it, these ran once each on `even` at 10 MB/s, at a quarter to a half of the usual size, in a debug build on a machine at a load of 90.
+Their times say little, and the bytes are what set today's price. **Nothing was timed with that price, and no source with parity was.**
+
+| Job | Limits | Sources sent | Sent in place, from the table above |
+|---|---|---|---|
+| `long rolling365` | 2.4 | 3.1 | 3.9 |
+| `maps smooth10` | 3.6 | 4.7 | 3.9 |
+| `maps box11` | 4.4 | 5.7 | 3.5 |
+
+A map that does not fit in one brick fetches a whole tile on each side for its margin, and a tile is 128 cells wide. That is why moving loses there.
+
+## A plane in float64
+
+From five passes on, a plane of float32 stays in float64, and each cell's divisor is found once (`smooth/repeated.rs`). Twelve passes follow each other down the plane, a row apart.
+The two kernels took turns three times on a busy Zen 5. These are the medians, in GB/s of float32 for each pass, on sheets of 192 x 320 of `ocean`.
+
+| | AVX2, before and now | AVX-512, before and now |
+|---|---|---|
+| 10 passes | 3.4, 5.0 | 4.8, 6.5 |
+| 50 passes | 2.7, 4.9 | 3.8, 6.4 |
+
+With a divisor for every cell it gained little, since it was held by its loads and conversions. Most of the gain came from blocks of open sea, which share one.
+
 ## What to do next
 
-1. **Time the turns again,** three times each, now that a slow witness keeps its votes. If the links then hold the job up alone, time bricks a quarter as deep against scans along depth.
-2. **Let the planner know whether links are slow.** Two or three passes over a deep array now send 2.3 to 3 sources, where halos sent 1.1. That gains on `even`, and is calculated to lose up to twice on `flash`. On fast links more should move: `rolling365` would send 3.1 sources, and not 3.9.
-   The coordinator already measures the rates. The plan's witnesses must be given the same verdict, and a rerun should keep its output's layout.
-3. **Move any stencil whose source has parity.** In place it sends 4.8 sources, and moved it would send about 2.8, on any hardware. The planner's `Source` only needs to say so.
-4. **Confirm thin boundaries by the balance,** as totals are. One replica would then read a brick for its boundary, where three do. That is what holds `maps smooth10` and `box11` back. Each slab would have to store its term, so that a rerun can keep it.
-5. **Keep a plane in float64 between passes,** with its weights found once. That is estimated to halve the kernel's time on AVX2, but it could not pass over land.
-6. **Give the narrowing stage parity,** or skip it where a shard has whole columns.
-7. A moved output has bricks that are short in time and depth. What that costs later scans, and a later job that also reads the source, was not timed.
+1. **Charge a substitute only the links' spare rate** in a stencil. That is most of one pass's time on `flash`.
+2. **Time the table again** on a quiet machine, with the source that has parity.
+3. **Confirm thin boundaries by the balance,** as totals are. One replica would then read a brick for its boundary, where three do. That is what holds `maps smooth10` and `box11` back. Each slab would have to store its term, so that a rerun can keep it.
+4. **Give the narrowing stage parity,** or skip it where a shard has whole columns.
+5. A moved output has bricks that are short in time and depth. What that costs later scans, and a later job that also reads the source, was not timed.
+6. `--explain` plans without the links, so it can show a stage that the job will not have.
