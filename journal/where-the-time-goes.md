@@ -204,3 +204,7 @@ The rest are single runs. The disks had no room for a fill's output beside two s
 3. **A mean is slower than a cumsum,** although it writes nothing, and it was slower here than in the first sitting. That was not traced.
 
 One sitting's first twelve minutes were lost, because the keys' permission to found a cluster had run out after an hour. `versus` also restarts a killed node from its own folder, so the secrets' path must be absolute.
+
+## A smoothing and a mean
+
+**The question.** Both take far longer than a cumsum at full size, and the rig shows neither gap. What do their machines send and wait for? Ninety machines with the same bytes each should be enough to see that.

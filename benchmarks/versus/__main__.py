@@ -47,7 +47,7 @@ def summarise(runs: list[Json], limits: dict[str, dict[str, float]]) -> None:
 def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser("python3 -m versus", description=__doc__)
     add = parser.add_argument
-    add("builds", nargs="+", type=Path, help="each build's folder")
+    add("builds", nargs="+", type=Path, help="each build's folder; the last checks all answers")
     add("--leader", required=True, help="HOST:PORT, on the machine of rank 0")
     add("--rank", type=int, required=True, help="this machine's number, from 0")
     add("--machines", type=int, required=True)

@@ -29,9 +29,10 @@ class Build:
     def pid(self) -> int:
         return int(self._text("pid"))
 
-    def call(self, *words: object) -> Any:
+    def call(self, *words: object, program_of: "Build | None" = None) -> Any:
+        """Runs a command against this build's cluster, with its own program or another's."""
         access = {"HALOCLINE_CLUSTER": self._text("url"), "HALOCLINE_TOKEN": self._text("token")}
-        command = [str(self.folder / "halocline"), *map(str, words), "--json"]
+        command = [str((program_of or self).folder / "halocline"), *map(str, words), "--json"]
         done = subprocess.run(command, env=os.environ | access, stdout=subprocess.PIPE, check=True)
         return json.loads(done.stdout)
 

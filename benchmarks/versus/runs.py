@@ -16,6 +16,7 @@ OPS = {
     "cumsum": ["--dim", "time"],
     "ffill": ["--dim", "time"],
     "cummax": ["--dim", "time"],
+    "mean": ["--dims", "time"],
     "smooth": ["--dims", "lat,lon", "--periodic", "lon"],
 }
 OUTPUT = "versus-output"
@@ -33,7 +34,8 @@ def _check(build: Build, op: str, machines: Machines, args: argparse.Namespace) 
     each, first = math.ceil(1 / args.check_share), int(args.client)
     place, count = machines.rank - first, machines.count - first
     part = f"{place * each + random.randrange(each)}/{count * each}"
-    report = build.call("bench", "check", args.source, OUTPUT, "--op", op, "--part", part)
+    words = "bench", "check", args.source, OUTPUT, "--op", op, "--part", part
+    report = build.call(*words, program_of=Build(args.builds[-1]))
     return int(report["cells_compared"])
 
 

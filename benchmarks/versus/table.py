@@ -64,11 +64,12 @@ def _ranks(values: list[float]) -> list[float]:
 
 
 def analyse(machines: list[Machine], seconds: float) -> Json:
-    """The phases, the cores' time until 90% had finished writing, and the last machines."""
+    """The phases, the cores' time until 90% had read and written all, and the last machines."""
     ends = {key: [it.finished(key, seconds) for it in machines] for key in PHASES}
-    ninety = max(_ranks(ends["written"])[1], 1e-3)
+    done = list(map(max, ends["read"], ends["written"]))
+    ninety = max(_ranks(done)[1], 1e-3)
     shares = [it.shares(ninety) for it in machines]
-    last = sorted(zip(ends["written"], machines, strict=True), key=lambda it: -it[0])[:LAST]
+    last = sorted(zip(done, machines, strict=True), key=lambda it: -it[0])[:LAST]
     return {
         "seconds": {key: _ranks(ends[key]) for key in PHASES},
         "mb": {key: _ranks([it.used(key, seconds) / MB for it in machines]) for key in PHASES},

@@ -321,6 +321,18 @@ fn benchmarks_check_their_answers_and_purge_what_they_made() {
 }
 
 #[test]
+fn a_benchmark_checks_a_mean_against_its_own_source_only() {
+    let shell = Shell::with_sea("up --nodes 1 --copies 1 --brick-bytes 64KiB");
+    let data = "--shape time=200,lat=40,lon=50 --chunks time=8";
+    let report =
+        shell.json(&format!("bench {data} --ops mean --warm --no-limit --check all --keep own"));
+    assert_eq!(report["runs"][0]["checked_share"], 1.0);
+    assert_eq!(shell.json("bench check own own-mean --op mean")["cells_compared"], 400_000);
+    shell.json(&format!("generate other {data} --seed 1"));
+    shell.refuses("bench check other own-mean --op mean", "differs from the reference");
+}
+
+#[test]
 fn a_benchmark_reads_every_copy_from_disk_unless_it_is_warm() {
     let shell = Shell::with_sea("up --nodes 5");
     shell.json("generate big --shape time=256,lat=90,lon=200 --chunks time=8");

@@ -62,7 +62,8 @@ impl Check<'_> {
     /// The whole output, in pieces that are cheap to read. Neighbours in the list share bricks.
     pub(super) fn pieces(&self) -> Result<Vec<Region>> {
         let most = if self.running().is_some() { u64::MAX } else { WHOLE_CELLS };
-        Ok(self.reach()?.aligned(self.output, most))
+        let array = if self.dropped_axis()?.is_some() { self.source } else { self.output };
+        Ok(self.reach()?.aligned(array, most))
     }
 
     /// Adds to `compared` as it goes, so that a caller may stop it at any time.
@@ -83,9 +84,22 @@ impl Check<'_> {
     }
 
     fn reach(&self) -> Result<Reach> {
-        let (shape, wanted) = (&self.output.schema.shape, self.window.shape());
+        let (shape, wanted) = (&self.output.schema.shape, self.made_from(self.window)?.shape());
         ensure!(*shape == wanted, "{} has shape {shape:?}, not {wanted:?}", self.output.name);
         Reach::of(self.step, &Schema::from(&self.source.schema))
+    }
+
+    /// The axis that the output lacks, if the step is a mean.
+    fn dropped_axis(&self) -> Result<Option<usize>> {
+        let Step::Mean(totals) = self.step else { return Ok(None) };
+        Ok(Some(Schema::from(&self.source.schema).axis(&totals.dims[0])?))
+    }
+
+    /// The output's cells that a piece stands for.
+    fn made_from(&self, piece: &Region) -> Result<Region> {
+        let dropped = self.dropped_axis()?;
+        let kept = piece.0.iter().enumerate().filter(|(axis, _)| Some(*axis) != dropped);
+        Ok(kept.map(|(_, range)| range.clone()).collect())
     }
 
     /// The reference in slabs, if it has this step.
@@ -142,9 +156,13 @@ impl Check<'_> {
             let (schema, steps) = (self.source.schema.clone(), json!([self.step]));
             let (input, axis) = (reach.needed(&part, self.window).plus(&start), reach.banded());
             let kept = part.plus(&start).minus(&input.start()).0[axis].clone();
-            let (cells, found) = (cells.clone(), cells.1.part(&part));
+            let (cells, found) = (cells.clone(), cells.1.part(&self.made_from(&part)?));
+            let is_reduced = self.dropped_axis()?.is_some();
             let difference = blocking(move || {
                 let expected = array(&schema, &input, cells.0.part(&input))?.apply(&steps)?;
+                if is_reduced {
+                    return Ok(expected.difference(&found));
+                }
                 expected.isel(&schema.dims[axis], kept).map(|expected| expected.difference(&found))
             });
             self.tally(&part, difference.await?, compared)?;
@@ -157,7 +175,7 @@ impl Check<'_> {
         let input = self.reach()?.needed(&region, self.window).plus(&self.window.start());
         tokio::try_join!(
             Cells::read(client, self.source, input),
-            Cells::read(client, self.output, region)
+            Cells::read(client, self.output, self.made_from(&region)?)
         )
     }
 

@@ -1,9 +1,9 @@
-//! The four operations that are timed.
+//! The operations that are timed.
 
 use std::fmt;
 
 use anyhow::{Result, bail};
-use halocline_core::{Missing, Schema, Step};
+use halocline_core::{Missing, Schema, Step, Totals};
 use serde::Serialize;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize)]
@@ -13,10 +13,14 @@ pub enum Operation {
     Ffill,
     Cummax,
     Smooth,
+    Mean,
 }
 
 impl Operation {
-    /// Scans follow time. Smoothing takes the last two of the other dimensions, and may wrap the last.
+    /// Those whose output has the shape of their input.
+    pub const MAIN: [Self; 4] = [Self::Cumsum, Self::Ffill, Self::Cummax, Self::Smooth];
+
+    /// Scans and the mean follow time. Smoothing takes the last two of the other dimensions, and may wrap the last.
     pub fn step(self, schema: &Schema, wrap: bool) -> Result<Step> {
         let dim = schema.dims[schema.time_axis()].clone();
         Ok(match self {
@@ -30,6 +34,7 @@ impl Operation {
             },
             Self::Ffill => Step::Ffill { dim, limit: None },
             Self::Cummax => Step::Cummax { dim },
+            Self::Mean => Step::Mean(Totals { dims: vec![dim], ..Totals::default() }),
             Self::Smooth => {
                 let mut dims = schema.dims.clone();
                 dims.retain(|other| *other != dim || schema.dims.len() == 2);

@@ -1,12 +1,12 @@
 //! Cutting an output into pieces that can each be checked alone.
 //!
-//! A scan's piece is a pencil through the whole of its axis, so it meets every carry. A smoothing's
-//! is a band of whole rows, so it crosses the edges of bricks and the wrap.
+//! The piece of a scan or a mean is a pencil through the whole of its axis, so it meets every carry.
+//! A smoothing's is a band of whole rows, so it crosses the edges of bricks and the wrap.
 
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
-use halocline_core::{Cut, Region, Schema, Step};
+use halocline_core::{Cut, Region, Schema, Step, Totals};
 
 use crate::model::ArrayInfo;
 
@@ -36,6 +36,9 @@ impl Reach {
         match step {
             Step::Cumsum { dim, .. } | Step::Cummax { dim } | Step::Ffill { dim, .. } => {
                 Ok(Self { whole: schema.axis(dim)?, margin: None })
+            }
+            Step::Mean(Totals { dims, .. }) => {
+                Ok(Self { whole: schema.axis(&dims[0])?, margin: None })
             }
             Step::Smooth { dims, passes, .. } => {
                 let margin = Some((schema.axis(&dims[0])?, u64::from(*passes)));

@@ -5,7 +5,6 @@
 
 use std::{ops::Range, time::Duration};
 
-use clap::ValueEnum;
 use fastrand::Rng;
 use halocline_core::{Region, Schema};
 use serde::Serialize;
@@ -117,7 +116,7 @@ impl Iterator for Schedule {
         let share = start * (end / start).powf(self.rng.f64());
         let cells = share * Region::of_shape(&self.shapes[0]).cells() as f64;
         let window = self.window(&self.shapes[usize::from(is_on_earlier)].clone(), cells);
-        let operation = *self.rng.choice(Operation::value_variants())?;
+        let operation = self.rng.choice(Operation::MAIN)?;
         Some(Arrival {
             at: self.now,
             user: self.burst.0,
