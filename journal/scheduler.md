@@ -123,7 +123,7 @@ Where a shard is one column, that halves the bricks and adds about a third to th
 
 The first scheduler started a substitute once a replica had finished any brick, so it could overtake the replicas and die first. Now it asks them about each brick, and they hurry with that shard.
 Passing their progress through the coordinator would have cost two polls for each start. Waiting only after fetching the brick would hide the wait, but two nodes could then hold all their memory for each other.
-The wait's cost was not measured by itself. Stripes and spare witnesses do not follow, so a deadly cell can still kill more than three nodes there.
+The wait's cost was not measured by itself. Stripes and spare witnesses [came later](bugs/152-deadly-cell-spread.md).
 
 ### Results
 
@@ -141,11 +141,35 @@ The rig was `flash` with 24 nodes and `--disk 20`, on three cores of a machine a
 **All three aims are missed.** A shard takes 10 s of a link there, and two dead nodes leave 24 for 22 others, so some must borrow two: 25 s at the least. A node has only 24 bricks, so its measured pace swings by a third, and that moves work between equal nodes.
 Smoothing, nodes that are short of cores, and changing speeds were not run on the rig.
 
+## Asking for evidence
+
+**Problem.** Equal nodes got substitutes, which [failed tests](bugs/151-brief-lags-moved-work.md) and filled slow links: in two runs on a small rig, 3 of 32 won their races. Yet a smoothing's slow machines kept their work.
+Both came from trusting forecasts. A node's *lag* is how long after the median node it would end even at the usual pace. That has happened already, where a pace is a guess.
+
+| Rule | Why | Result |
+|---|---|---|
+| A lag of 0.8 s, and of half a brick's time | Any busy machine has shorter ones | None of the moves in three failed tests' logs had it |
+| A node must seem late for two bricks' time | With 24 bricks a node, its progress comes in lumps | With the first rule, the rig's equal nodes got 0 and 0 substitutes, where they had 8, 7 and 3 |
+| A lag of twice the upper quartile's | Nodes that are all erratic | 8 and 7 substitutes in the simulator. With none, 18 and 28; with once, 18 and 16; with 1.5 times, 30 in the first. So this is noisy |
+| A node that is late only as a borrower keeps its own tasks | It gave up seven of them | Not measured by itself |
+| A lag of 15% of the job overrules the highest scatter yet seen | On 90 machines a smoothing's early forecasts scattered by 6 s, so for the rest of the job a node had to be 12 s late | Unit tests only |
+| An archive moves only for a lag of 4 s | A generation of 2.5 s moved 20 shards, and the next job took 40 s in place of 20, waiting for one to come back | Not measured by itself |
+| The links' rate comes from the survey for parity, if the job made one | The guess was a part of the stage's length, which for that smoothing was a fourth of the links' rate or less | Unit tests only |
+
+| What lost | Result |
+|---|---|
+| The scatter fades with the stage's age | Erratic disks got 26 to 29 substitutes, against a limit of 20 |
+| The time for which a node may stand still follows its peers' whole work | A small job beside a stalled disk took 0.63 s, against a limit of 0.57 |
+| The verdict on links is deleted | Stripes beside one slow sender took 116 s in place of 7. Its takers seem as slow as it does, and only the flows tell them apart. So it stays |
+| Closer tolerances for [late votes](late-votes.md), and twelve other settings | A mean on unlike nodes took 8.87 to 9.38 s, against 8.92. No threshold is what holds it at 1.45 times the equal nodes' |
+
+## The coordinator's cost
+
+A tick takes about 6 µs for each open shard, so ticks are further apart beyond 2,000 of those. Between ticks, only the shards of which a report had news are staffed. The gain was not measured.
+
 ## What to do next
 
-1. **Equal nodes.** Ask for more evidence where a node has few bricks. The disk's own meter is steadier than the run's bytes.
-2. **The first guess of the links** is a part of the stage's length, which is too slow for a long job such as a smoothing. The survey for parity measures them, and could supply it.
-3. **Late deaths.** A substitute starts from the first brick.
-4. **The coordinator's cost** was not measured. Each tick recounts every open shard, and each move ranks every node.
-5. **Seeded runs and the history check** have no unlike or changing speeds. Only the scripts in `scheduling.rs` do.
-6. **The verdict on links is still there,** since nothing else names a slow sender.
+1. **Late deaths.** A substitute starts from the first brick.
+2. **Busy links.** A move is charged a link's whole rate, although halos or shared reading may be using it.
+3. **A mean shows the forecast no progress** until its passes end, so only its votes move.
+4. **A slow keeper** is not replaced, and its stripe dissolves.

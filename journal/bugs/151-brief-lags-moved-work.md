@@ -11,4 +11,6 @@ A node at half speed does so after 1.6 s. Asking the same before workers go roun
 **A wrong guess** was that too few bricks gave too little evidence. Each node had over 200. The noise was in time, and not in counts.
 The test first took the best of six runs, and now has one again.
 
+[The scheduler](../scheduler.md#asking-for-evidence) has the further rules that longer jobs needed.
+
 **Test.** `a_brief_lag_moves_no_work_in_a_short_job`, in the simulator.

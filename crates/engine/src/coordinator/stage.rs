@@ -207,7 +207,9 @@ impl Polling<'_> {
                 _ = ticks.tick() => {
                     self.publish_progress();
                     if !self.slow.is_empty() && self.started.elapsed() < timeouts::QUICK_STAGES {
-                        ticks.reset_after(timeouts::STAFFING_PERIOD / 4);
+                        ticks.reset_after(self.tally.period() / 4);
+                    } else if self.tally.period() > ticks.period() {
+                        ticks.reset_after(self.tally.period());
                     }
                     self.tally.tick(local.catalog.members(), Instant::now())?
                 }
@@ -333,8 +335,7 @@ impl Polling<'_> {
             }
         }
         self.tally.speeds.judge(Instant::now());
-        let with_new_tasks: BTreeSet<_> =
-            group.iter().flat_map(|peer| self.tally.staff_around(peer.id)).collect();
+        let with_new_tasks = self.tally.staff_stirred();
         group.retain(|peer| !with_new_tasks.contains(peer));
 
         // A node that seems down leaves its group. It must not hold up the others, and it may only

@@ -114,7 +114,7 @@ fn play(nodes: usize, shards: usize, lost: usize) {
                     false => assert!(tally.report(node, &said, start + age).is_ok()),
                 });
                 timed(&mut polls, || {
-                    (tally.staff_around(node), tally.new_tasks(node), tally.standings(node))
+                    (tally.staff_stirred(), tally.new_tasks(node), tally.standings(node))
                 });
             }
             timed(&mut polls, || {

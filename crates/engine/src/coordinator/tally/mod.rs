@@ -46,7 +46,8 @@ use halocline_core::{BrickId, Error, ErrorKind, NodeId, Peer, error};
 use tokio::time::Instant;
 
 use self::{
-    absences::Absences, backlogs::Backlogs, forecast::Forecast, headway::Headway, speeds::Speeds,
+    absences::Absences, backlogs::Backlogs, forecast::Forecast, headway::Headway, relief::Reuse,
+    speeds::Speeds,
 };
 pub use self::{
     headway::{Patience, Prospect, Stuck},
@@ -62,6 +63,9 @@ use crate::{
         Suspects, TaskNumber, TaskState,
     },
 };
+
+/// A tick takes about 6 µs for each open shard, so this keeps ticks to an eighth of a core.
+const SHARDS_A_PERIOD: f64 = 2000.0;
 
 /// Why an attempt at a stage ends without finishing it.
 pub enum Halt {
@@ -118,6 +122,8 @@ struct Shard {
     has_new_stripe: bool,
     /// Its cells, once a node has counted them.
     cells: Option<u64>,
+    /// That of its voters.
+    reuse: Reuse,
 }
 
 pub struct Tally<'a> {
@@ -151,6 +157,10 @@ pub struct Tally<'a> {
     logged: Instant,
     /// The cells of the average shard.
     usual_cells: f64,
+    /// That of all shards' voters.
+    reuse: Reuse,
+    /// The shards of which there has been news since they were last staffed.
+    stirred: BTreeSet<u32>,
     /// The nodes that have found the job's cells to be invalid. That is a result like any other.
     refusers: Ballot<()>,
     /// Those of them that had that from no other node, and not for want of memory.
@@ -197,6 +207,8 @@ impl<'a> Tally<'a> {
             forecast: Forecast::default(),
             logged: now,
             usual_cells: 1.0,
+            reuse: Reuse::default(),
+            stirred: BTreeSet::new(),
             refusers: Ballot::new(copies.min(QUORUM)),
             own_refusers: BTreeSet::new(),
             losses: None,
@@ -234,6 +246,7 @@ impl<'a> Tally<'a> {
                 stripe_nodes,
                 has_new_stripe,
                 cells: None,
+                reuse: Reuse::default(),
             };
             tally.shards.insert(index, shard);
             voters.iter().for_each(|voter| tally.assign(index, voter, order.clone()));
@@ -401,6 +414,7 @@ impl<'a> Tally<'a> {
                 shard.ballot.cast(node, report.presence, vote, &self.suspects);
             }
             if has_news || has_new_verdict {
+                self.stirred.insert(index);
                 self.count(index);
             }
         }
@@ -409,6 +423,7 @@ impl<'a> Tally<'a> {
 
     /// The node has lost its memory of the run, and with it its receipts. Its votes stand.
     pub fn forget(&mut self, node: NodeId) {
+        self.stirred.extend(self.shards_of(node));
         for index in self.shards_of(node) {
             self.shard(index)
                 .tasks
@@ -423,6 +438,7 @@ impl<'a> Tally<'a> {
     pub fn lose(&mut self, node: NodeId) {
         self.roll.note_silence(node, self.now);
         self.speeds.note_silence(node, self.now);
+        self.stirred.extend(self.shards_of(node));
         for index in self.shards_of(node) {
             self.count_receipts(index);
             // Any other holder of the shard may have another place in its stripe.
@@ -507,9 +523,15 @@ impl<'a> Tally<'a> {
         }
     }
 
-    /// Staffs one node's shards, so that news of it is acted on before the next tick.
-    pub fn staff_around(&mut self, node: NodeId) -> BTreeSet<Peer> {
-        self.staff(self.shards_of.get(&node).map(|its| its & &self.open).unwrap_or_default())
+    /// Acts on the news in some reports, before the next tick.
+    pub fn staff_stirred(&mut self) -> BTreeSet<Peer> {
+        let stirred = std::mem::take(&mut self.stirred);
+        self.staff(&stirred & &self.open)
+    }
+
+    /// The time until the next tick, whose cost grows with the shards that are open.
+    pub fn period(&self) -> Duration {
+        timeouts::STAFFING_PERIOD.mul_f64((self.open.len() as f64 / SHARDS_A_PERIOD).max(1.0))
     }
 
     fn count(&mut self, index: u32) {

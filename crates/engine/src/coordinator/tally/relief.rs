@@ -19,8 +19,9 @@ use crate::{
 };
 
 /// Work that reads no source makes an archive, which later jobs want evenly spread. So it moves only
-/// off a node whose pace is under this.
+/// off a node whose pace is under this, and which is so many seconds behind.
 const POOR_ARCHIVER: f64 = 0.2;
+const ARCHIVER_LAG: f64 = 4.0;
 /// What a substitute at a striped shard is charged for its lenders' work.
 const LENDING_IN_STRIPES: f64 = 0.75;
 /// The first guess of the links counts on so many tasks a node, however few a stage has.
@@ -31,16 +32,23 @@ const DEAREST_SUBSTITUTE: f64 = 32.0;
 const LOG_PERIOD: Duration = Duration::from_millis(500);
 const LOGGED_NODES: usize = 8;
 
-impl Shard {
-    /// How many times as much a node must compute as the voters, if it has no earlier work.
-    fn dearness(&self) -> f64 {
-        let voters = self.plan.voters.iter().filter_map(|voter| self.tasks.get(&voter.id));
-        let (done, reused) = voters.fold((1, 0), |(done, reused), Task { progress, .. }| {
-            (done + progress.cells_done, reused + progress.cells_reused)
-        });
-        (done as f64 / done.saturating_sub(reused) as f64).min(DEAREST_SUBSTITUTE)
-    }
+/// The cells that some tasks have done, and those of them that were earlier work.
+#[derive(Clone, Copy, Default)]
+pub struct Reuse {
+    done: u64,
+    reused: u64,
+}
 
+impl Reuse {
+    /// How many times as much a node must compute, if it has no earlier work. None until any is done.
+    fn dearness(self) -> Option<f64> {
+        let Self { done, reused } = self;
+        (done > 0)
+            .then(|| (done as f64 / done.saturating_sub(reused) as f64).min(DEAREST_SUBSTITUTE))
+    }
+}
+
+impl Shard {
     /// Whether a node's task is part of a stripe.
     fn ties(&self, node: NodeId) -> bool {
         self.plan.stripe.is_some() || self.tasks[&node].folds()
@@ -80,8 +88,16 @@ impl Tally<'_> {
         for (index, progress) in &report.progress {
             let Some(shard) = self.shards.get(index) else { continue };
             let Some(task) = shard.tasks.get(&node) else { continue };
-            let cells = progress.cells_done.saturating_sub(task.progress.cells_done) as f64;
-            let work = Work { cells, ..self.work(shard, node, &task.order) };
+            let done = progress.cells_done.saturating_sub(task.progress.cells_done);
+            let reused = progress.cells_reused.saturating_sub(task.progress.cells_reused);
+            let work = Work { cells: done as f64, ..self.work(shard, node, &task.order) };
+            if shard.plan.voters.iter().any(|voter| voter.id == node) {
+                let add = |it: &mut Reuse| {
+                    *it = Reuse { done: it.done + done, reused: it.reused + reused }
+                };
+                add(&mut self.shard(*index).reuse);
+                add(&mut self.reuse);
+            }
             let (making, lending) = self.forecast.costs(&work);
             self.speeds.credit(node, making, work.carried());
             work.lenders.iter().for_each(|&lender| self.speeds.credit(lender, lending, 0.0));
@@ -106,7 +122,8 @@ impl Tally<'_> {
 
     fn borrowed_work(&self, shard: &Shard, loan: &Loan) -> Work {
         let work = self.work_from(shard, loan.values().next().map_or(&[], |it| &it.lenders));
-        Work { density: work.density * shard.dearness(), ..work }
+        let dearness = shard.reuse.dearness().or(self.reuse.dearness()).unwrap_or(1.0);
+        Work { density: work.density * dearness, ..work }
     }
 
     pub(super) fn work_from(&self, shard: &Shard, lenders: &[Peer]) -> Work {
@@ -198,7 +215,8 @@ impl Tally<'_> {
 
     fn may_lose(&self, shard: &Shard, node: NodeId) -> bool {
         if shard.plan.loan.is_empty() {
-            return self.forecast.is_under(POOR_ARCHIVER, node);
+            return self.forecast.is_under(POOR_ARCHIVER, node)
+                && self.forecast.is_behind_by(ARCHIVER_LAG, node);
         }
         self.work_left(shard, node).lenders.is_empty()
             || self.forecast.is_under(POOR_BORROWER, node)

@@ -20,6 +20,8 @@ const HORIZON: f64 = 2.0;
 const TOLERANCE: f64 = 0.15;
 /// About what it costs to dissolve a stripe, as a part of the stage.
 const COST_IN_STRIPES: f64 = 0.33;
+/// A node's progress comes in lumps, so it must seem late for this many times as long as a brick takes.
+const PROOF: f64 = 2.0;
 /// Work moves only if it will end sooner by this part of the stage.
 const LEAST_GAIN: f64 = 0.03;
 /// The seconds that are added to each of those margins.
@@ -86,6 +88,8 @@ struct Node {
     to_do: f64,
     to_borrow: f64,
     to_lend: f64,
+    /// The stage's age since when its own work has made it seem late in every forecast.
+    doubted_since: Option<f64>,
 }
 
 #[derive(Default)]
@@ -104,6 +108,8 @@ pub struct Forecast {
     usual_end: f64,
     /// The same for the node that three quarters of them will beat.
     sound_end: f64,
+    /// How far behind the median node the last quarter begins, whatever their paces.
+    sound_lag: f64,
     /// The most that those two ends have differed, since work could first move.
     scatter: f64,
     /// How long the median node takes over its own tasks.
@@ -142,6 +148,8 @@ impl Forecast {
         let workers =
             || forecast.nodes.iter().filter(|(_, it)| it.rates.making.is_some() || it.to_do > 0.0);
         let usual_end = median(workers().map(|(_, it)| time(it.own, forecast.making())));
+        let sound_left = quantile(0.75, workers().map(|(_, it)| time(it.own, forecast.making())));
+        forecast.sound_lag = sound_left.zip(usual_end).map_or(0.0, |(sound, usual)| sound - usual);
         forecast.sound_end =
             quantile(0.75, workers().map(|(&id, _)| forecast.own_end(id))).unwrap_or_default();
         forecast.usual_end = usual_end.unwrap_or_default();
@@ -151,6 +159,13 @@ impl Forecast {
         forecast.usual_length =
             if self.is_ending() { self.usual_length } else { forecast.length() };
         forecast.usual_borrowing = forecast.link_rate(usual);
+        let nodes = forecast.nodes.keys().copied();
+        let doubted =
+            nodes.filter(|&it| forecast.is_later_than(TOLERANCE, it, forecast.own_end(it)));
+        for id in Vec::from_iter(doubted) {
+            forecast.nodes.entry(id).or_default().doubted_since =
+                self.node(id).doubted_since.or(Some(age));
+        }
         forecast
     }
 
@@ -293,21 +308,37 @@ impl Forecast {
     /// makes them twice as late as the last quarter begins. Where forecasts have scattered, that asks
     /// for more, unless a node's lag alone puts it there.
     pub fn is_late(&self, node: NodeId) -> bool {
-        let (end, Node { own, to_do, to_borrow, .. }) = (self.end(node), self.node(node));
-        let is_in_tail = |end| {
-            end > self.usual_end + 2.0 * self.scatter && self.is_later_than(TOLERANCE, node, end)
-        };
-        let is_poor_borrower = || to_borrow > 0.0 && self.is_under(POOR_BORROWER, node);
-        let is_forecast_late = end > self.usual_end + self.scatter
-            && is_in_tail(self.own_end(node))
-            || is_poor_borrower() && is_in_tail(end);
-        let least_lag = timeouts::LEAST_LAG.as_secs_f64().max(self.latency / 2.0);
-        let sure_lag = (TOLERANCE * self.length()).max(2.0 * (self.sound_end - self.usual_end));
         self.age >= EARLIEST * self.length()
-            && self.is_later_than(TOLERANCE, node, end)
-            && (self.has_stopped(node)
-                || is_forecast_late && self.lag(own.max(to_do), to_borrow) > least_lag
-                || self.lag(own.min(to_do), 0.0) > least_lag.max(sure_lag))
+            && self.is_later_than(TOLERANCE, node, self.end(node))
+            && (self.has_stopped(node) || self.is_in_tail(node) || self.borrows_poorly(node))
+    }
+
+    fn is_in_tail(&self, node: NodeId) -> bool {
+        let Node { own, to_do, doubted_since, .. } = self.node(node);
+        let is_forecast = self.own_end(node) > self.usual_end + 2.0 * self.scatter
+            && self.end(node) > self.usual_end + self.scatter
+            && self.lag(own, 0.0) > self.least_lag();
+        let sure_lag = (TOLERANCE * self.length()).max(2.0 * (self.sound_end - self.usual_end));
+        doubted_since.is_some_and(|since| self.age - since >= PROOF * self.latency)
+            && (is_forecast || self.lag(own.min(to_do), 0.0) > sure_lag.max(self.least_lag()))
+    }
+
+    fn borrows_poorly(&self, node: NodeId) -> bool {
+        let Node { to_do, to_borrow, .. } = self.node(node);
+        to_borrow > 0.0
+            && self.is_under(POOR_BORROWER, node)
+            && self.end(node) > self.usual_end + 2.0 * self.scatter
+            && self.lag(to_do, to_borrow) > self.least_lag()
+    }
+
+    /// A shorter lag may be chance.
+    fn least_lag(&self) -> f64 {
+        timeouts::LEAST_LAG.as_secs_f64().max(self.latency / 2.0).max(2.0 * self.sound_lag)
+    }
+
+    /// Whether a node has stopped, or is this many seconds behind the median one.
+    pub fn is_behind_by(&self, seconds: f64, node: NodeId) -> bool {
+        self.has_stopped(node) || self.lag(self.node(node).own, 0.0) > seconds
     }
 
     /// How long after the median node some backlogs would end, even at the usual pace. A pace is only
@@ -337,11 +368,13 @@ impl Forecast {
         is_measured && end > self.usual_end + margin
     }
 
-    /// Whether to lose some work would help a node. Its own is not in the way if its link is.
+    /// Whether to lose some work would help a node. Its own is not in the way if its link is, or if it is
+    /// late only as a borrower.
     pub fn is_relieved(&self, node: NodeId, work: &Work) -> bool {
         let Node { to_do, to_borrow, .. } = self.node(node);
         !work.lenders.is_empty()
             || time(to_borrow, self.usual_borrowing) < time(to_do, self.making())
+                && (self.has_stopped(node) || self.is_in_tail(node))
     }
 
     /// Whether an end comes enough before a node's to be worth a move.

@@ -3,6 +3,7 @@
 use super::{super::rates::Gauge, *};
 
 const TASK: f64 = 100.0;
+const USUAL: UsualTask = UsualTask { cells: TASK, tasks_a_node: 12.0, loan_seconds: None };
 
 fn own(tasks: f64) -> Work {
     Work { cells: tasks * TASK, density: 1.0, lenders: Vec::new() }
@@ -21,8 +22,7 @@ fn at(pace: f64) -> Rates {
 fn of(age: f64, node: impl Fn(u64) -> (Rates, Work)) -> Forecast {
     let rates = (0..12).map(|id| (NodeId(id), node(id).0));
     let tasks = (0..12).map(|id| (NodeId(id), node(id).1, true));
-    let usual = UsualTask { cells: TASK, tasks_a_node: 12.0, loan_seconds: None };
-    Forecast::default().next(age, usual, rates, tasks)
+    Forecast::default().next(age, USUAL, rates, tasks)
 }
 
 /// All but node 0 have had the usual pace, and have been seen to borrow a task in so many seconds.
@@ -42,7 +42,48 @@ fn late(forecast: &Forecast) -> Vec<u64> {
 fn no_node_is_late_in_the_first_quarter_nor_for_a_small_lag() {
     let ages = || (1..120).map(|it| f64::from(it) / 4.0);
     let late_after = |pace| ages().find(|&age| after(age, pace, 6.0).is_late(NodeId(0)));
-    assert_eq!([0.0, 0.5, 0.8, 0.9].map(late_after), [Some(3.0), Some(3.0), Some(3.75), None]);
+    assert_eq!([0.0, 0.5, 0.8, 0.9].map(late_after), [Some(3.0), Some(3.0), Some(4.0), None]);
+}
+
+#[test]
+fn a_node_must_seem_late_for_as_long_as_two_bricks_take() {
+    let late_ages = |is_slow: fn(f64) -> bool| {
+        let (mut forecast, mut ages) = (Forecast::default(), Vec::new());
+        for age in [3.0, 4.0, 5.0, 6.0] {
+            let pace = |id| if id == 0 && is_slow(age) { 0.5 } else { 1.0 };
+            let rates =
+                (0..12).map(|id| (NodeId(id), Rates { first_brick: Some(1.0), ..at(pace(id)) }));
+            let tasks = (0..12).map(|id| (NodeId(id), own(12.0 - age * pace(id)), true));
+            forecast = forecast.next(age, USUAL, rates, tasks);
+            ages.extend(forecast.is_late(NodeId(0)).then_some(age));
+        }
+        ages
+    };
+    assert_eq!(late_ages(|_| true), [5.0, 6.0]);
+    assert!(late_ages(|age| age != 5.0).is_empty());
+}
+
+#[test]
+fn a_node_that_is_far_behind_is_late_although_forecasts_once_scattered() {
+    let scattered = of(6.0, |id| (at(1.0), own(2.0 * id as f64)));
+    let late_with = |left| {
+        let rates = (0..12).map(|id| (NodeId(id), at(1.0)));
+        let tasks = (0..12).map(|id| (NodeId(id), own(if id == 0 { left } else { 4.0 }), true));
+        late(&scattered.next(8.0, USUAL, rates, tasks))
+    };
+    assert!(scattered.scatter >= 4.0);
+    assert_eq!([late_with(5.0), late_with(7.0)], [vec![], vec![0]]);
+}
+
+#[test]
+fn links_that_have_been_timed_need_no_guess() {
+    let borrowing = |loan_seconds| {
+        let rates = (0..12).map(|id| (NodeId(id), at(1.0)));
+        let tasks = (0..12).map(|id| (NodeId(id), own(1.0), true));
+        let usual = UsualTask { loan_seconds, ..USUAL };
+        Forecast::default().next(11.0, usual, rates, tasks).end_with(NodeId(5), &borrowed())
+    };
+    assert_eq!([None, Some(2.0)].map(|it| borrowing(it).round()), [6.0, 2.0]);
 }
 
 #[test]
