@@ -5,7 +5,7 @@ The old build is a release build of b37e4320, and the new one a development buil
 
 ## Thousands of readers
 
-7232c914 took 17 s for 3,000 readers of one patch, and 32 to 39 s if it had parity, in an earlier run with the same shape. Sharing each [run of tiles](supply.md#crowds-of-readers) helped only the nodes that lacked them, and left each reader to decode its own.
+In turn with the new build, 7232c914 took 11.2 and 11.7 s for 3,000 readers of one patch, against 0.71 and 1.10. With parity it took 31.8 s against 0.70. Sharing each [run of tiles](supply.md#crowds-of-readers) helped only the nodes that lacked them, and left each reader to decode its own.
 A node's readers now share the whole answer, so no tile is kept outside the supply. It is still kept only if a second reader came meanwhile, and for a second. A read that checks the copies shares nothing, and drops all that is kept.
 
 | | Seconds, before | After | MB read, before | After |
@@ -25,7 +25,10 @@ One Python process makes all the requests, which is probably most of the time th
 | Parity | 170, 160, 271 | 597, 582, 2,027 | 213, 404, 728 |
 | Copies | 212, 531, 335 | 652, 986, 696 | 613, 1,284, 1,025 |
 
-Parity wins here only because its borrowers have a cache, and the rig's replicas have none. The supply cannot take that cache's place: it shares within one job, and the holder would send each job's tiles twice.
+**The new build's figure is not known.** Two runs of its development build gave medians of 2.4 and 6.3 s with parity, at a load of about 170, and one between them gave no result, for a reason that was not recorded. Just before the first, 7232c914 gave 0.73 s.
+These jobs are far too small for the change of size below to touch them, but this must be timed again on a quiet machine.
+
+Parity wins in the table only because its borrowers have a cache, and the rig's replicas have none. The supply cannot take that cache's place: it shares within one job, and the holder would send each job's tiles twice.
 
 ## One day
 
