@@ -20,7 +20,7 @@ The builds took turns, and only the old one had link-time optimisation. Answers 
 | cumsum, b37e4320 | 586 684 731 718 682 | 417 | 34 | 76 | 2,660 | 0.67 |
 | cumsum, after | 736 666 719 539 658 | 414 | 29 | 68 | 2,150 | 0.68 |
 
-**A smoothing takes a fifth less. A cumsum's gain is within the noise.** No build of 7232c914 was at hand, so the aims of 0.45 and 0.55, Dask and the scaling were not measured again.
+**A smoothing takes a fifth less. A cumsum's gain is within the noise.**
 
 | Change | By itself |
 |---|---|
@@ -31,6 +31,20 @@ The builds took turns, and only the old one had link-time optimisation. Answers 
 | A direct pass asks for its first tiles while its file is made, and a run has a further turn for each core and one more | No change here, where the disk was shared. It is meant for the 1.0 s above |
 
 Asking early for *every* pass, with checks that always queued at the disk, failed eight tests in the simulator. Passes that share their reading or use the cache therefore begin as they did.
+
+## Against 7232c914
+
+Six nodes of two threads and 512 MiB shared four virtual cores, while the machine's load was about 180. They kept three copies of a cold `ocean` of 0.55 GiB, and read it directly. Answers were not checked.
+So short a job mostly measures its start. These are CPU milliseconds a GiB, in three turns.
+
+| | 7232c914 | After | Ratio of medians | Aim |
+|---|---|---|---|---|
+| cumsum | 7,302 6,319 5,860 | 3,040 3,052 3,044 | 0.48 | 0.45 |
+| ffill | 6,014 7,137 6,883 | 4,514 5,589 6,980 | 0.81 | 0.45 |
+| cummax | 5,913 5,140 5,422 | 3,773 3,826 4,557 | 0.71 | 0.45 |
+| smooth | 9,377 9,359 9,837 | 7,252 7,284 7,774 | 0.78 | 0.45 |
+
+**All four miss the aim,** and only the cumsum was quicker by the clock: the smoothing's median was 2.1 s against 1.8. Parity, Dask and the scaling with cores were not measured again.
 
 ## What stands in the way
 
