@@ -11,6 +11,8 @@ use crate::worker::plan::FormulaPlan;
 
 /// The fewest leaves that are asked for at once: those of a block of the tree.
 pub const LEAST_LEAVES: u64 = 8;
+/// About what a node holds for a leaf that has been asked for, besides its total: calls, tasks and timers.
+const OPEN_LEAF_BYTES: u64 = 128 << 10;
 /// About what a scan's total or carry holds for each cell of a brick's cross-section.
 pub const CARRY_CELL_BYTES: u64 = 8;
 
@@ -49,9 +51,10 @@ impl Breadth {
         Ok(Self { leaf_bytes, leaves, columns, bricks: wanted.cells() })
     }
 
-    /// The leaves to ask for at once, if the totals of all the columns may take these bytes.
-    pub fn leaves_at_once(&self, bytes: u64) -> u64 {
-        (bytes / self.columns / self.leaf_bytes).max(LEAST_LEAVES)
+    /// The leaves to ask for at once, if all the columns' may take these bytes. Keys have no totals.
+    pub fn leaves_at_once(&self, bytes: u64, are_keys: bool) -> u64 {
+        let each = OPEN_LEAF_BYTES + if are_keys { 0 } else { self.leaf_bytes };
+        (bytes / self.columns / each).max(LEAST_LEAVES)
     }
 
     /// What each brick of the results reserves, if the totals may take these bytes on each node.

@@ -340,14 +340,16 @@ impl<'a> ColumnTree<'a> {
             let last = self.column.last_brick(later);
             self.reduction().is_none() && plan.confirmed_column(operator, last).is_some()
         };
-        if later.level < LEAST_LEAVES.ilog2() || self.tree.portion.is_hash() || is_paced() {
+        if later.level < LEAST_LEAVES.ilog2() || is_paced() {
             return Ok(false);
         }
         // As many nodes hold each total as vote on its sum with its sibling.
         let (nodes, copies) = (context.routes.nodes().len() as u64, context.local.catalog.copies());
         let bytes = context.local.memory.totals_bytes * nodes / u64::from(copies);
         let breadth = Breadth::of(plan, operator, self.tree.column)?;
-        Ok(later.level >= breadth.leaves_at_once(bytes).ilog2())
+        let at_once = breadth.leaves_at_once(bytes, self.tree.portion.is_hash());
+        let mut both = self.column.bricks(later.ancestor(later.level + 1));
+        Ok(later.level >= at_once.ilog2() && both.nth(at_once as usize).is_some())
     }
 
     async fn make_inner(&self, term: Term, role: Role) -> Result<Partial> {
