@@ -107,7 +107,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Who gets parity](parity-choice.md) | One model of a job's time, from meters that a busy node fills up |
 | [Parity that needs no network](local-parity.md) | No new placement. Keepers read the source that they happen to have |
 | [Restarts in mid-job](restarts.md) | A run lists its finished bricks, and goes on from that list |
-| [Late votes](late-votes.md) | Spares take a late node's queue from the front, and it works from the back |
+| [Late votes](late-votes.md) | Spares take the part of a node's queue that it is late by |
 | [The walls before 788 TB](walls.md) | Bricks, shards, reports and finished stages |
 | [Repair ahead of jobs](repair-first.md) | One copy of what has no margin goes first, and a stripe's nodes rebuild in turn |
 | [The bad hour](bad-hour.md) | A lab's work under every kind of fault |
@@ -130,6 +130,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Hot cells and single days](hot-cells.md) | Readers share whole answers, and a job's size counts its tiles |
 | [Reruns with parity](revised-rows.md) | A keeper takes the replaced tiles out of last night's sums |
 | [Everyday jobs](everyday-jobs.md) | Tables are streamed, and outputs are cut where their sources are |
+| [Reading once for reductions](loads.md) | Bricks are loaded ahead of seeds and for several jobs, and identical jobs wait for the first |
 | [Transport](transport.md), [local processes](local-processes.md), [files](files.md) | |
 
 | Check | What it found |

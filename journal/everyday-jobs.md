@@ -15,8 +15,7 @@ Each is one run on a busy machine, so the bytes are firmer than the times. Bytes
 | | Heat-wave threshold | 13.0 → 11.0 | 6.1 → 4.2 | 6.9 → 8.5 | 89 → 74 |
 
 Other changes to reading and scheduling came between the two builds. The quantile's plan did not change, so its gain is probably theirs.
-The second build had the pipelined chain described below. It lacked 98346281, which reshapes a moving stage, and 87749cb6, which fetches ahead for a column. Neither has been timed,
-so the first thing to do is to run these jobs again. Identical jobs (f919972d) have not been measured either.
+The second build had the pipelined chain described below. It lacked 98346281, which reshapes a moving stage, and 87749cb6, which fetches ahead for a column. [Later runs](#the-table-again) have both.
 
 ## Tables
 
@@ -38,11 +37,62 @@ The threshold's second stage had bricks 12 days deep, and took tiles 366 days de
 An area mean is added in a chain across a map's bricks, since its order of additions is documented. Cutting each portion into smaller ones, so that the links of the chain overlap, made it slower:
 4.7, 4.8 and 5.4 limits against 3.9, 4.4 and 3.9. The portions moved as a convoy, and the checks rose from 308 to 2,300. It is in 07746b4a.
 
-The wait is for a piece's bytes, which are not asked for until its seed has come. Asking for them while the seed is awaited is the next thing to try.
+The wait is for a piece's bytes, which are not asked for until its seed has come. They are now [loaded while the seed is awaited](loads.md).
+
+## The table again
+
+These are single runs of debug builds, at half the size and 10 MB/s, at a load of 50 to 100. The first figure is from b37e4320. At this size no source's columns are dealt to one shard, which is the harder case.
+
+| Source | Job | Limits | Read | Sent | CPU, s/GiB |
+|---|---|---|---|---|---|
+| 64 maps of 1280 × 2560 | Mean over time | 2.7 | 1.9 | 1.5 | 37 |
+| | `coarsen` by 10 | 2.1 | 1.8 | 1.4 | 29 |
+| | `interp` | 3.7 | 2.2 | 2.5 | 42 |
+| | Area mean | 4.4 → 2.7 | 1.7 → 1.7 | 1.8 → 1.5 | 35 → 38 |
+| 20 years of 128 × 224 | Climatology | 6.3 → 6.0 | 2.7 → 2.8 | 4.7 → 2.7 | 116 → 42 |
+| | Anomaly | 5.8 → 6.1 | 6.3 → 5.4 | 5.7 → 5.3 | 129 → 91 |
+| | Quantile over time | 4.0 | 2.2 | 2.0 | 43 |
+| | Heat-wave threshold | 5.1 | 2.5 | 2.5 | 96 |
+| | Rechunk to series | 2.7 | 3.3 | 4.4 | 50 |
+| 20,000 steps of 80 × 160 | Climatology | 11.9 → 5.7 | 3.3 → 2.5 | 3.1 → 3.7 | 98 → 56 |
+| | Quantile over time | 9.7 | 3.3 | 4.4 | 65 |
+| | Rechunk to series | 2.8 | 2.8 | 4.3 | 46 |
+
+### What three votes allow
+
+A cell must reach three voters, each by its disk or its link, and on `even` those are as fast as each other.
+
+| Where the cells are | Least bytes | Floor, in limits |
+|---|---|---|
+| On the three voters: means, `coarsen`, and anything along time in whole columns | Read and sent come to 3 | 1.5 |
+| Anywhere: `interp`, and quantiles, trends and climatologies of scattered columns | A voter has 3 in 12 of what it needs, so 3 × 9/12 is sent | **2.25**, and 3 on a large cluster |
+| Anywhere, with a copy in narrower tiles first | Twice that is sent | **4.5** |
+
+So the target of 2 is out of reach for the last two rows. Only a layout that keeps more columns whole would bring them into the first, and its [halos are larger](columns.md#options).
+
+## A climatology of scattered columns
+
+Its totals are about as large as its bricks, and went to three voters at each level of the tree. With few portions under way, it also waited for each block of eight in turn, and nodes passed their memory by a third.
+The planner now moves the cells instead, to bricks that are whole columns of tiles, and moves the result back. The bits are the same, since the order of additions depends only on the chunks.
+
+In the first of the two sources, 14 s go on moving cells, 3 on sharing results and 4 on moving them back. It has so few columns of tiles that some nodes receive less than half of what others do.
+
+On `flash`, whose links are a tenth of its disks, it took 54.8 s against 53.8 for that source, and 76 against 90 for the other. So what it saves everywhere is CPU and memory: the fullest node held about 450 MiB, and not 660.
+
+## Beside Dask
+
+`benchmarks/analysis.py` had 456 MB, cold, on four cores, and a release build of b37e4320 with one copy. Dask had flox and numbagg. These are its median times over ours, of three runs in turn.
+
+| Times as fast | Operations |
+|---|---|
+| Over 4 | `quantile` 19, anomaly 19, monthly means 7.7, `mask` 5.7, `coarsen` 4.3, `std` 4.4 |
+| 2 to 4 | Weighted `std` 3.5, area mean 3.2, `exp` 3.0, `interp` 2.8, mean 2.6, `cumprod` 2.5, climatology 2.5, histogram 2.5, `idxmax` 2.4, `regrid` 2.4, `transpose` 2.3 |
+| Under 2 | `rolling_exp` 1.7, regions 1.4, `roll` 1.2, points 1.2 |
+
+None of the last four was mended. Profiles of `roll` and regions are flat, and mostly show cells moving between nodes. Points take 50 ms, about as long as any small job.
 
 ## What is left
 
-- The target of 2 limits. Where links are as slow as disks, a cell must reach three voters by one or the other, so read and sent come to 3 at least.
-- A climatology of an array whose columns are not dealt to one shard took 9.5 limits, and was not changed.
-- Different reductions of one source, submitted together, each read it.
-- Jobs of one day, and thousands of readers, have [a page of their own](hot-cells.md).
+- A plain mean takes 2.7 limits at this size, where its floor is 1.5. That gap is the supply's, and every row shares it.
+- The threshold selects from each cell eleven times, on each voter, and so is short of cores before disks.
+- A quantile of very few columns of tiles first stores a copy, so that all nodes have work.

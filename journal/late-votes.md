@@ -2,7 +2,7 @@
 
 **Problem.** A mean over time on 300 machines of unlike speeds took 32 s, where the median machine needed 10. It counted 941 hedges.
 
-**The third design is in the product:** [both ends of the queue](#both-ends-of-the-queue). Withdrawing is at 6ffe084f, deferring is at f4737bc6, and the commit after that removed both.
+**The third design is in the product:** [both ends of the queue](#both-ends-of-the-queue), with [only the late part](#only-the-late-part) moving. Withdrawing is at 6ffe084f, deferring is at f4737bc6, and the commit after that removed both.
 Their figures are from before [the one supply](supply.md).
 
 ## The cause
@@ -87,6 +87,35 @@ The first row is calculated. In the second, spares already wait for the author's
 Those figures are from before one of the simulator's tests showed that equal but erratic nodes were named early in a stage, with 831 hedges.
 A late node must now also be slower than chance allows for the number of its passes, once the median node has made eight.
 
+## Only the late part
+
+**Problem.** With that design a mean took 16 s on 90 machines, where a cumsum of the same array took 8. Its columns are local, so it should send next to nothing.
+The median machine took 15 s of that. It spent 12% of its cores computing, and 53% on messages and tunnels. The links carried 80 GB, and there were 16,000 hedges.
+
+**Cause.** A pass takes a machine 7 ms. Moving it sends 13 MB, at 4.3 CPU seconds a GB at each end, which is the CPU of eight passes. A node that was named gave up every vote that the others came to,
+however little it was late by, until a later report cleared it. Lending and borrowing then made other nodes late. By the bytes, 13% of the votes moved, and the disks' 3.25 readings suggest that most of those were made twice.
+The simulator charges nothing for sending, and so showed none of this.
+
+**A wrong guess** was the list of slow nodes, which also moved all of a node's votes. The coordinator's log has only one and three such verdicts in the two means. Such a node now keeps its votes all the same, unless it has stalled.
+
+**The change.** The coordinator names a part for each late node, and each brick draws a number that says whether it is in that part. The node leaves just those to the end. All the parts together are at most
+a fiftieth of the cluster's passes, or two nodes' worth, and the latest nodes come first.
+
+These are virtual seconds and the share of votes that moved, in the simulation above. Sending costs no CPU there, so they show only that little relief is lost. Equal nodes take 6.17 and move nothing.
+
+| A late node gives up | Four at a half | Six at 0.45 | Four at a third | One at a tenth | Spread over a factor of three |
+|---|---|---|---|---|---|
+| All, while it is named | 8.10; 4.5% | 10.3; 5.8% | 9.76; 5.8% | 7.58; 3.0% | 9.07; 5.8% |
+| Just enough to be no longer late | 9.47; 3.8% | 10.7; 4.6% | 10.7; 5.5% | 8.65; 2.9% | 9.48; 5.2% |
+| Enough to be left with 0.6 of that lag | 8.41; 3.9% | 11.1; 5.2% | 10.1; 5.7% | 8.65; 2.9% | 9.06; 5.6% |
+| **With 0.3 of it** | 8.16; 3.8% | 10.6; 5.1% | 10.8; 5.8% | 7.61; 2.9% | 8.70; 5.8% |
+| The same, with up to four nodes' worth | 8.24; 4.2% | 10.1; 5.8% | 9.31; 5.7% | 7.61; 2.9% | 8.78; 5.7% |
+
+The first row is the old rule in the new code, which has no list of slow nodes and leaves a pass at the back once it is there. The old code took 8.67, 6.82 and 8.45 in the last three columns, so slow nodes now cost a little more where links are free.
+
+Two other costs were found by reading, and were not timed alone. Each of a node's 512 waiting passes was woken whenever one left the line, and all 512 bricks were opened at the start.
+Now only the first in a line is woken, and twice as many bricks are open as are being added up.
+
 ## Slow is not stalled
 
 **Problem.** On 300 machines, cumsums with about 225 substitutes counted from 1,200 to 14,000 hedges, and one with 469 counted 62,000. Their times followed the hedges. A smoothing counted 150,000, and sent 347 GB.
@@ -110,5 +139,5 @@ The age of a node's oldest disk call was also put in the answer to a ping. That 
 ## What is left
 
 - **A scan's totals and a stencil's boundaries follow only the list of slow nodes.** Their passes are paced by the output, whose shards the scheduler moves.
-- A queue shows only the passes that have been asked for. Where the pieces of a chunk wait for each other, it looked a third as long as the work was, and equal nodes moved a few votes.
+- A queue shows only the passes that have been asked for, which in a long column is not all of them.
 - A spare can now borrow a whole column for a large total, as a climatology has. That has not been timed.

@@ -32,16 +32,29 @@ A formula of 1,500 steps on two arrays first had 96 stages. Each term took the g
 Raising the limit on a line would have served one size. A quantile of more cells is instead found by the digits of its values' order, 16 bits at a time, from `bins`, `cumsum` and two functions of cells.
 It needs no new exchange, and its memory does not depend on the line. It has about eight stages for each digit, so it is slow to start, and each value is searched for by itself.
 
+With groups, the group is a second key of `bins`, and each cell looks up its group's digits so far. Counts of 16 bits for each group would be larger than the cells, so a reading then finds 8.
+
 ## Coordinates
 
 An array's labels may now take 256 MiB, in the same pieces. An append sends its witnesses only the coordinates that differ from the stored ones.
 This is the least that works. Such labels travel as base64, and every plan that needs labels loads them all on three nodes. The better design keeps a large coordinate's pieces apart,
 and loads them only for the steps and clients that want its values. That touches appends, exports, Zarr URLs and the Python outline, and was not begun. An import still leaves out coordinates past 62 MiB.
 
+## The sizes, run once
+
+Five debug nodes with `--memory 512MiB` ran each of these, and every answer matched xarray or NumPy. Ten times these sizes was not tried.
+
+| Case | The fullest node, MiB |
+|---|---|
+| Eight calculations along 753,885 hours | 394 to 465 |
+| A million points along a track | 617 |
+| 47,000 regions, 200 × 200 bins, 30 arrays, 1,500 steps | 239 to 248 |
+| The median of 3600 × 7200 cells; a quantile by months of 17 million | 436; 442 |
+
 ## What is left
 
 - A worker unpacks a stage's lists on a thread that passes messages, and their memory is outside the ledger. The queue does count it.
 - A `concat` of `n` parts lists `n` places for each cell, and each brick fetches a tile of every part. It needs an index that takes nothing outside its part.
 - Points in no order make every brick take most of the source. Sorting them by tile, and back afterwards, would mend that.
-- A quantile by groups, and the other functions of lines, still stop at 16,777,216 cells.
+- A quantile with a window or over 4,096 groups, and the other functions of lines, still stop at 16,777,216 cells.
 - Regions have no `std` or `median`.

@@ -9,6 +9,8 @@
 | 102 | [cloned-voter-split-the-catalog](cloned-voter-split-the-catalog.md) | A clone that keeps both its address and its machine's id |
 | 103 | [backup-was-open-to-local-users](backup-was-open-to-local-users.md) | Earlier backups keep their modes |
 | 104 to 109 | [lesser-faults-of-disks-and-waits](lesser-faults-of-disks-and-waits.md) | A full ZFS |
+| 190 | [relief-slowed-a-mean](relief-slowed-a-mean.md) | Where links are free, slow nodes cost a little more |
+| 220 | [many-dates-took-minutes](many-dates-took-minutes.md) |  |
 | 191 | [functions-gave-other-answers](functions-gave-other-answers.md) |  |
 | 200 | [other-means-hid-monthly-ones](200-other-means-hid-monthly-ones.md) | Groupings that begin alike |
 | 201 | [put-repeated-work-after-a-rechunk](201-put-repeated-work-after-a-rechunk.md) | Dask's `processes` scheduler |
