@@ -116,6 +116,16 @@ The first row is the old rule in the new code, which has no list of slow nodes a
 Two other costs were found by reading, and were not timed alone. Each of a node's 512 waiting passes was woken whenever one left the line, and all 512 bricks were opened at the start.
 Now only the first in a line is woken, and twice as many bricks are open as are being added up.
 
+## Two spares at a time
+
+**Problem.** With that change, the median of 300 machines had read all its bricks after 5.2 s, where it took 13. But the job took 35 s, against 25 for 0.5.0 on the same machines, whose fullest held 1.64 times the median.
+Spares borrowed 75 GB, and one machine was still lending at the end, having sent 4 GB.
+
+**Cause, as the log suggests.** A late node shares its shards with only a few partners, and all that moves must cross their links, at a tenth of a disk's rate. Hundreds of spares were asked at once, and no request was withdrawn.
+The lenders then worked at a third of their speed, were called slow, and had their own votes moved. The bound on all parts together does not see a single link.
+
+**The change.** In a job that is not small, an author has two spares borrowing at a time, so each vote moves only when there is room for it. An author that is late itself all but stops asking. This has not run at full size.
+
 ## Slow is not stalled
 
 **Problem.** On 300 machines, cumsums with about 225 substitutes counted from 1,200 to 14,000 hedges, and one with 469 counted 62,000. Their times followed the hedges. A smoothing counted 150,000, and sent 347 GB.

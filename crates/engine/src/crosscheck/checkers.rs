@@ -4,6 +4,7 @@ use std::{pin::pin, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
 use halocline_core::{Counter, Digest, Peer, Result, error};
+use tokio::time::timeout;
 
 use super::{Claim, CrossCheck, Panel, Reach, probe};
 use crate::{
@@ -52,9 +53,19 @@ impl Panel for Checkers<'_> {
     fn ask(&self, node: Peer, is_spare: bool) -> BoxFuture<'_, Result<Option<Vote>>> {
         let (CrossCheck { run, author, account, .. }, subject) =
             (self.crosscheck, self.claim.subject.clone());
-        let loan = is_spare.then(|| author.loan(&subject));
         Box::pin(async move {
-            let opinion = self.hear(&node, GetOpinion { run: *run, subject, loan }).await?;
+            let turn = if is_spare { author.lending_turn(&subject).await } else { None };
+            let loan = is_spare.then(|| author.loan(&subject));
+            let mut hearing = pin!(self.hear(&node, GetOpinion { run: *run, subject, loan }));
+            // This spare may be waiting for a value that needs another, so it keeps its turn only so long.
+            let early = match turn {
+                Some(_turn) => timeout(timeouts::SLOW_READ, &mut hearing).await.ok(),
+                None => None,
+            };
+            let opinion = match early {
+                Some(opinion) => opinion?,
+                None => hearing.await?,
+            };
             let Some(Opinion { vote, counts }) = opinion else { return Ok(None) };
             account.merge(&counts);
             account.add(Counter::CrossChecks, vote.is_some().into());

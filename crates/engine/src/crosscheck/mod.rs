@@ -28,7 +28,7 @@ use halocline_catalog::{Catalog, Dispute, Sanction};
 use halocline_core::{Digest, ErrorKind, Peer, Result, ensure, error};
 use halocline_platform::Account;
 pub use probe::{Reach, forward_ping, forward_question, probe};
-use tokio::{task::JoinHandle, time::sleep};
+use tokio::{sync::SemaphorePermit, task::JoinHandle, time::sleep};
 
 use crate::{
     local::Peers,
@@ -40,6 +40,9 @@ use crate::{
 pub trait Author: Send + Sync {
     /// All that a node needs to compute a subject, if it has no part in the run.
     fn loan(&self, subject: &Subject) -> Setup;
+
+    /// Waits until a spare may be asked about a subject. Others may wait until the result is dropped.
+    fn lending_turn(&self, subject: &Subject) -> BoxFuture<'_, Option<SemaphorePermit<'_>>>;
 
     /// Ends once the run has stood still for a while, on all nodes.
     fn standstill(&self) -> BoxFuture<'_, ()>;

@@ -47,6 +47,8 @@ async fn together(client: &Client<'_>, source: &Version, all: &[Value]) -> Vec<J
         committed(client, job.clone()).await;
         client.remove(&job.submission.output, true).await;
     }
+    // Deleting them would keep the next job's disks busy.
+    client.cluster.sleep(Duration::from_secs(30)).await;
     jobs
 }
 

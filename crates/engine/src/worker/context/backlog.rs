@@ -13,17 +13,21 @@ use halocline_core::{BrickId, Digest, NodeId};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, SemaphorePermit, watch},
-    time::Instant,
+    time::{Instant, timeout},
 };
 
 use crate::{
     local::{Line, LocalNode, Peers},
+    timeouts,
     wire::{Late, Passes},
 };
 
 /// A pass's time is taken over about this part of those so far, or at least this many.
 const PART_REMEMBERED: f64 = 1.0 / 3.0;
 const FEWEST_REMEMBERED: f64 = 32.0;
+/// The spares that borrow for one author at once, which fill its link. A late node has only a few
+/// partners, and any more would queue at those until they were late too.
+const SPARES_AT_ONCE: usize = 2;
 
 pub struct Backlog {
     me: NodeId,
@@ -34,6 +38,7 @@ pub struct Backlog {
     queues: [[(Line<u64>, Semaphore); 2]; 2],
     /// The passes whose bricks are to be loaded first.
     loading: Line<u64>,
+    lending: Semaphore,
     pace: Mutex<Pace>,
 }
 
@@ -71,6 +76,7 @@ impl Backlog {
             queues: [2 * turns, turns]
                 .map(|turns| [(); 2].map(|()| (Line::default(), Semaphore::new(turns)))),
             loading: Line::default(),
+            lending: Semaphore::new(SPARES_AT_ONCE),
             pace: Pace { owed: 0, done: 0, recent: (0.0, 0.0), updated: Instant::now() }.into(),
         }
     }
@@ -87,6 +93,15 @@ impl Backlog {
     /// To these, the nodes that are late with a brick are slow.
     pub fn peers(&self, brick: BrickId) -> Peers {
         self.peers.avoiding(self.late.subscribe(), draw(brick))
+    }
+
+    /// Waits for a turn at having a spare borrow from this node. While it is late itself, those come rarely.
+    pub async fn lending_turn(&self) -> SemaphorePermit<'_> {
+        let turn = self.lending.acquire().await.expect("turns are never closed");
+        let mut late = self.late.subscribe();
+        let catching_up = late.wait_for(|late| !late.contains_key(&self.me)).map(drop);
+        drop(timeout(timeouts::SLOW_READ, catching_up).await);
+        turn
     }
 
     pub fn owe(&self, brick: BrickId, is_borrowed: bool) -> Owed<'_> {

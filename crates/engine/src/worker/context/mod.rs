@@ -13,10 +13,10 @@ mod work;
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use halocline_core::{BrickId, Choice, Counter, Peer, Placement, Result, ensure};
 use halocline_platform::{Access, Priority, Stopwatch};
-use tokio::time::Instant;
+use tokio::{sync::SemaphorePermit, time::Instant};
 use tokio_util::sync::CancellationToken;
 
 pub use self::{
@@ -35,7 +35,7 @@ use crate::{
     local::LocalNode,
     replicator::Restorer,
     source::{Supply, Voters},
-    wire::{RunId, Setup, Spec, Subject},
+    wire::{Portion, RunId, Setup, Spec, Subject},
 };
 
 pub struct Context {
@@ -200,6 +200,12 @@ impl Author for Context {
             loan.into_iter().map(move |(array, source)| ((array, index), source))
         });
         Setup { spec: self.sent_spec.clone(), manifests: manifests.collect() }
+    }
+
+    fn lending_turn(&self, subject: &Subject) -> BoxFuture<'_, Option<SemaphorePermit<'_>>> {
+        let is_pass = matches!(subject, Subject::Partial { tree, .. } if matches!(tree.portion, Portion::Lanes { .. }));
+        let is_large = !self.resources.output_account().priority().is_small();
+        Box::pin(OptionFuture::from((is_pass && is_large).then(|| self.backlog.lending_turn())))
     }
 
     fn standstill(&self) -> BoxFuture<'_, ()> {
