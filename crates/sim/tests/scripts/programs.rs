@@ -77,15 +77,14 @@ fn a_step_with_states_ends_as_it_should_if_two_nodes_are_lost_while_states_are_h
 #[test]
 fn a_node_that_has_whole_columns_hands_its_own_states_on() {
     let mut setup = Setup::new(0);
-    setup.settings.brick_bytes = Some(16 << 10);
+    setup.settings.brick_bytes = Some(2 << 10);
     let cluster = Cluster::new(setup);
     play(&cluster, async |client, _| {
         let mut rng = Rng::with_seed(1);
-        let cells = (0..1850 * 16 * 24).flat_map(|_| rng.f64().to_le_bytes()).collect();
-        let years =
-            Array::from_bytes(&["time", "y", "x"], "float64", &[1850, 16, 24], &[100, 4, 4], cells)
-                .unwrap();
-        let source = committed(client, client.upload("c", years).await).await.0;
+        let cells = (0..320 * 224).flat_map(|_| rng.f64().to_le_bytes()).collect();
+        let array =
+            Array::from_bytes(&["time", "y"], "float64", &[320, 224], &[32, 8], cells).unwrap();
+        let source = committed(client, client.upload("c", array).await).await.0;
         assert!(source.layout.deals_columns());
         let asked = Arc::new(AtomicU64::new(0));
         let count = asked.clone();
