@@ -37,12 +37,21 @@ A value now remembers its own grid, and goes there only when a step or the resul
 
 ## Speed
 
-`benchmarks/filters.py` gave gcm-filters' answers, to 1 in 100,000, on POP's grid. A development build on a busy machine took 15 to 18 CPU seconds for 25 turns and 32 to 34 for 50, with three votes, on four maps of 1,080 by 1,440.
-The library took 9 to 15 for either, in memory and with no vote.
+`benchmarks/filters.py` ran a release build on eight quiet cores with AVX2, on eight maps of 1,080 by 1,440 on POP's grid. Each figure is the range of nine runs, and every answer was the library's to 1 in 100,000.
+Halocline had five nodes and three votes, and stored its result. The library worked in memory.
+
+| Turns | Seconds | The library's | CPU seconds, of three voters | The library's |
+|---|---|---|---|---|
+| 25 | 2.6 to 3.7 | 2.7 to 4.9 | 20 to 27 | 19 to 36 |
+| 50 | 6.9 to 8.5 | 5.2 to 6.8 | 51 to 65 | 37 to 48 |
+| 100 | 25 to 32 | 10 to 15 | 189 to 236 | 74 to 110 |
+
+**That was not linear.** A brick could hold 48 MiB, so wide margins outgrew it. I had also priced a layer at 0.3 ns, where it takes about 1, so bricks stayed thick to save fetching.
+One may now hold 128 MiB where that saves a seventh of the time. With one copy and a development build on a busy machine, 25, 50 and 100 turns then took 9.7, 20.9 and 46.8 CPU seconds, where they had taken 9.6, 21.3 and 81.3. Those are single runs, and a node with less memory than such a brick refuses it.
 
 ## What is left
 
 - **The kernel waits for memory.** A turn of the filter reads nine rows of a slice and writes five, and each has about 2.5 MB. Taking a band of rows through several turns would keep them in the cache.
-- Every layer is computed over all the frames, though the later ones need less. With 50 turns on a tenth of a degree, the frames have 1.74 times the bricks' cells. With 360 turns and their cuts, the work is 5 times the least.
+- Every layer is computed over all the frames, though the later ones need less. With 50 turns on a tenth of a degree, the frames have under 1.6 times the bricks' cells, from 1.74 with 48 MiB. With 360 turns and their cuts, the work is under 4 times the least, from 5. So a turn's cost is bounded, but not constant.
 - `map_window` in a loop is linear, but has a stage for each turn, and joins its arrays in each. Fifty turns took 13 times the CPU of the same turns written with `roll`.
 - A brick has one key, so a changed cell has all of each brick within reach made again. Random rolls and stencils with parity, and lost shards under a cascade, have no test of their own.

@@ -20,7 +20,19 @@ A reduction takes a brick's results in portions of 131,072, each in a pass of it
 
 ## Speed
 
-[The workflows](running-functions.md#whole-jobs) have the figures. With three votes, a Gram matrix takes 9 to 12 times Dask's CPU, which misses the target of 3. A bootstrap takes 2.1 times.
+[The workflows](running-functions.md#whole-jobs) have the first figures. With three votes, a bootstrap takes 2.1 times Dask's CPU, and a Gram matrix took 9 to 12 times.
+
+A profile of the larger Gram matrix put a quarter of its CPU in one kernel, and it read 19.6 GB of an array of 0.24. I had blamed hedges, of which there were 38.
+Its bricks were cut along the sum, through stored tiles of 45 rows, by a search that never undid a cut. It now trades cuts afterwards, counts those tiles, and stops at 32 bricks.
+These are CPU seconds of nine runs each, in turn, on eight quiet cores.
+
+| Three votes | Before | Now | Dask, in the same runs |
+|---|---|---|---|
+| 730 by 16,200 | 3.7 to 4.2 | 2.5 to 3.0 | 1.0 to 1.8 |
+| 3,650 by 16,200 | 68 to 80 | 30 to 36 | 9.3 to 12.7 |
+
+By medians that is 2.5 and 3.2 times Dask's, against a target of 3. Dask took about twice the CPU that it had in the first sitting, and beside those figures the ratios would be about 6 and 5.
+Three votes with a kernel as good as a BLAS would take 3 times, with nothing left for reading.
 
 - Bricks were first cut until each took 8 MiB of an input. A Gram matrix of 47 MB then had 36 bricks of results, and read 3.7 GB. Cut by their work, it has 4, and reads 0.9 GB.
 - In a development build, the compiler kept the innermost loop's sums in memory and used half-width vectors. The loop now names its instructions. The plain form was never timed in a release build.

@@ -71,10 +71,19 @@ Dask had eight threads, raw Zarr and chunks that suit the case. Halocline's time
 | Longest dry spell, against plain Python | 7.7 to 8.1; 8.1 to 8.6 | 0.10 to 0.11; 0.50 to 0.52 | Not run |
 
 - **The bootstrap meets its target** of three times Dask's CPU, at 2.1. **The Gram matrix misses it,** at 9 to 12, from 92. One copy takes about twice Dask's CPU, and three votes take six times one copy's, where three were expected.
-  That has not been profiled. The likely causes are that voters fetch both inputs from other nodes, and that slow totals are hedged.
+  [Matrix products](matrix-products.md#speed) has the cause, and later figures.
 - **Twice as fast as Dask with numba** holds for the parcel, and not for the drought index, which is about level. Plain Python is 75 times slower.
 - The five other cases (a precipitation index, a return level, a Butterworth filter, Spearman's correlation and a zonal spectrum) ran and matched Dask, but have no figures from a release build.
   With the drought index and the parcel, they are simple forms of seven workflows that used to leave the cluster.
+
+## A second look
+
+- **States are handed on by a node that has whole columns,** as carries are. With one copy, the drought index went from 1.7 to 2.1 CPU seconds to 1.1 to 1.3, beside Dask's 1.0. It still takes 0.23 to 0.27 s, beside 0.30 to 0.35, and so misses twice as fast.
+  The likely limit is its six columns, each of which is a chain, on eight cores. With three votes on five nodes that array has too few columns to be dealt whole, and gained nothing.
+- **One stage for several outputs of cells loses.** I stored two outputs as a dataset, once as they are, and once as lines of one cell, which share a stage. A cheap function took 2.0 CPU seconds, and 6.4 when shared. Newton's method took 4.7, and 6.8.
+  Those are two runs each of a development build. One reading needs a job with several results.
+- **The interpreter is still 1.57 to 1.60 times numba,** in three quiet runs. Taking the checks of bounds out of its arithmetic gained at most a fifth on the heat index and nothing clear elsewhere, and was dropped.
+- **Jobs whose functions have loops queue apart,** since no count of bytes or instructions bounds them. Any other function counts as a byte for each nanosecond.
 
 ## Tests
 
@@ -87,9 +96,9 @@ I had not run the engine's tests after changing a type that messages hold.
 ## What is open
 
 - A function of cells or windows, and a step with states, run once for each output.
-- A step with states runs four times, since one replica first makes each brick's last states. A node that stores whole columns could hand them on itself.
+- Unless nodes have whole columns along time, a step with states runs four times, since one replica first makes each brick's last states.
 - A pause is work but not progress, so an attempt ends if no brick is finished for an hour. Only the rule by which a slow function loses its class is tested, and not its effect on other jobs or on how slow its node seems.
-- A job still enters the queue as small by its bytes, whatever its function costs.
+- A small array's function still has the small jobs' threads for its first 250 ms on each node.
 - An endless loop in a line of 14,600 cells has about 240 million turns, which may take minutes.
 - A program with scratch reserves at least 40 MiB, however little it uses. So the planner stores the result of one before it runs another, since two in a pass were refused on small nodes.
 - Whole lines are transposed by their gather, and back by the interpreter. A grid with the lines' axes first would need neither.

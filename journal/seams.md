@@ -37,8 +37,18 @@ The fold's sums were checked on a real ORCA2 field of 148 by 180: its last row e
 Lowering each short `roll` to a periodic shift was part of the commit that added seams (`git log -S as_shift` finds it), and was taken out again. A sum of six rolls under a quantile had been three stages, since gathers fuse. As stencils they were stored one by one, in eight.
 [Repeated stencils](cascades.md) has the second try, in which a move looks through a roll.
 
+## Speed
+
+`benchmarks/filters.py` ran a release build on eight quiet cores, with 400 MB and three votes. These are medians of nine runs' CPU, over the same step with periodic edges on the same array. The aim is 1.1.
+
+| | A fold | Six rotated faces of 509 by 509 |
+|---|---|---|
+| One pass of `smooth` | 1.0 | 1.1 |
+| A Laplacian by `stencil` | 1.0 | 1.1 |
+| Ten passes | 1.0 | **1.7** |
+
 ## What is left
 
-- A stencil across a fold or faces has not been timed against a periodic one.
+- Ten passes across faces miss the aim, and have not been profiled. Every sheet there meets a seam, and so is padded and computed one pass at a time.
 - A stencil with seams joins no stack, so a chain that is too short for a cascade has an exchange for each.
 - A fold's pivot is a T or an F point in the north. Oceananigans' U pivot, and xgcm's positions `outer` and `inner`, are not offered.

@@ -7,13 +7,14 @@ use halocline_kernels::CascadeKernel;
 use crate::grids::shorter;
 
 /// The most that a brick holds: its inputs, its result, and the rows of one slice.
-const MOST_BYTES: f64 = (48 << 20) as f64;
-/// About the cells of a slice that this leaves room for.
+/// It takes the first, unless its margin is so wide that the second saves much time.
+const BYTES: [f64; 2] = [(48 << 20) as f64, (128 << 20) as f64];
+/// About the cells of a slice that the first leaves room for.
 const SLICE_CELLS: f64 = 4e5;
 /// In nanoseconds: one cell of one layer, and one byte that is fetched and decoded.
-const LAYER: f64 = 0.3;
+const LAYER: f64 = 1.0;
 const FETCH: f64 = 1.5;
-/// Bricks are cut further, until each shard has one, while that costs no more than this much again.
+/// Bricks are cut further, until each shard has some, while that costs no more than this much again.
 const SPREADING: f64 = 0.15;
 /// A brick is not cut for that if it takes fewer nanoseconds.
 const LEAST_WORK: f64 = 2e7;
@@ -48,7 +49,7 @@ pub fn choose(cascade: &Cascade, top: &Operator, inputs: &[Operator], old: &Layo
     // The cluster may have been told to make small bricks.
     let is_cut = old.positions(&top.domain).cells() > 1;
     let most_cells = if is_cut { 4 * work.brick(&old.cuts).cells() } else { u64::MAX };
-    while work.weigh(&cuts).bytes > MOST_BYTES || work.brick(&cuts).cells() > most_cells {
+    while work.weigh(&cuts).bytes > BYTES[1] || work.brick(&cuts).cells() > most_cells {
         let Some(smaller) = work.smaller(&cuts) else { break };
         cuts = smaller;
     }
@@ -56,7 +57,8 @@ pub fn choose(cascade: &Cascade, top: &Operator, inputs: &[Operator], old: &Layo
     while let Some(smaller) = work.smaller(&cuts) {
         let (time, cells) = (work.weigh(&smaller).time, work.brick(&smaller).cells() as f64);
         let has_enough = all / cells > 2.0 * f64::from(old.shard_count());
-        if has_enough || time > least * (1.0 + SPREADING) || time * cells < LEAST_WORK {
+        let is_small = has_enough || time * cells < LEAST_WORK;
+        if time > least * (1.0 + SPREADING) || (is_small && work.weigh(&cuts).bytes <= BYTES[0]) {
             break;
         }
         cuts = smaller;
