@@ -21,7 +21,7 @@ No cell was wrong, and no data was lost. One kind of job no longer fitted in the
 ## What was found
 
 - **A long chain could fail with `--memory 64MiB`.** Three chains of rolls and shifts, on arrays of 5 to 27 MB, needed 67 to 69 MiB for one brick. The first was tried again, and ran with 96 MiB, and with 64 MiB at b37e4320.
-  The planner allows a cascade's brick 48 MiB by its own count, and a node seems to reserve about 1.4 times that. The failure is explicit, and names the remedy.
+  The planner allows a cascade's brick 48 MiB by its own count, and a node seems to reserve about 1.4 times that. The failure is explicit, and names the remedy. A later change allows 128 MiB, and was not tried.
 - **One of the 500 chains sent four times the messages,** and took 42 s where b37e4320 took 20 beside it. It has reductions between its stencils, and bricks of 32 KiB. The cause was not sought.
 - **The history check seems never to take a halo from a node's own bricks.** That needs thin rims, which its small bricks do not have, and only the simulator can force them. This comes from reading the code.
 
