@@ -54,20 +54,35 @@ impl Patches {
         racks: &Racks<usize>,
         first: usize,
     ) -> BTreeMap<u32, Vec<usize>> {
-        let mut groups = Vec::new();
-        for number in 0..self.chains {
-            let chain = chain((first as u64 % CHAINS + number) % CHAINS, nodes, racks);
-            let group = |at: usize| (at..at + copies).map(|it| chain[it % nodes]).collect();
-            groups.extend(ring::kept_apart((0..nodes).map(group).collect(), nodes, copies, racks));
-        }
         let (total, mut before) = (sizes.values().map(|&it| u128::from(it)).sum::<u128>(), 0);
-        let place = |shard: &u32| {
-            let size = u128::from(*sizes.get(shard)?);
-            let at = (2 * before + size) * groups.len() as u128 / (2 * total);
-            before += size;
-            Some((*shard, groups[at as usize].clone()))
-        };
-        self.line.iter().filter_map(place).collect()
+        let mut pieces = vec![Vec::new(); self.chains as usize * nodes];
+        for (shard, &size) in self.line.iter().filter_map(|it| sizes.get_key_value(it)) {
+            let at = (2 * before + u128::from(size)) * pieces.len() as u128 / (2 * total);
+            pieces[at as usize].push(*shard);
+            before += u128::from(size);
+        }
+        let (mut dealt, mut counts) = (BTreeMap::new(), vec![0; nodes]);
+        for (number, pieces) in (first as u64 % CHAINS..).zip(pieces.chunks(nodes)) {
+            let chain = chain(number % CHAINS, nodes, racks);
+            let group = |at: usize| (at..at + copies).map(|it| chain[it % nodes]).collect();
+            let groups = ring::kept_apart((0..nodes).map(group).collect(), nodes, copies, racks);
+            let turned = |turn: usize| pieces.iter().zip(groups.iter().cycle().skip(turn));
+            let counts_after = |turn: usize| {
+                let mut counts: Vec<u128> = counts.clone();
+                for (piece, group) in turned(turn) {
+                    group.iter().for_each(|&node| counts[node] += piece.len() as u128);
+                }
+                counts
+            };
+            // A patch of land has many shards, so each chain starts where few nodes get two of those.
+            let cost = |&turn: &usize| counts_after(turn).iter().map(|it| it.pow(6)).sum::<u128>();
+            let turn = (0..nodes).min_by_key(cost).expect("there are nodes");
+            counts = counts_after(turn);
+            for (piece, group) in turned(turn) {
+                dealt.extend(piece.iter().map(|&shard| (shard, group.clone())));
+            }
+        }
+        dealt
     }
 }
 
@@ -121,7 +136,10 @@ mod tests {
     use halocline_kernels::Generator;
 
     use super::{
-        super::{density::Density, place},
+        super::{
+            density::{self, Density},
+            place,
+        },
         *,
     };
 
@@ -168,7 +186,8 @@ mod tests {
             let (schema, layout) = sea(shape, nodes);
             let (array, generator) =
                 ((&layout, &schema.region), Generator::new(1, &shape, 0).with_field(field));
-            let [guess, truth] = [4, 24].map(|it| Density::of(&generator, array.1, &layout, it));
+            let steps = [density::steps(shape[0], 4), (0..365).step_by(11).collect()];
+            let [guess, truth] = steps.map(|it| Density::of(&generator, array.1, &layout, &it));
             let names = ["a", "b", "c", "d", "e", "f", "g"];
             let rack = |node: usize| (node, (racks > 0).then(|| names[node * racks / nodes]));
             let racks = Racks::for_replicas((0..nodes).map(rack), 3);
@@ -182,7 +201,7 @@ mod tests {
             let blind = place::deal(layout.cells_by_shard(array.1), vec![0; nodes], &racks, 3, 5);
             let [new, old] = [groups, blind].map(|it| judge(array, &truth, &it, nodes));
             println!("{shape:?} on {nodes}: {old:.2?} to {new:.2?}");
-            assert!(new.0 < 0.45 * old.0 && new.1 < old.1.max(1.25));
+            assert!(new.0 < 0.45 * old.0 && new.1 < 1.25);
         }
     }
 
