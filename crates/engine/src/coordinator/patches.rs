@@ -175,7 +175,7 @@ mod tests {
     }
 
     #[test]
-    fn a_sampled_sea_in_patches_needs_far_fewer_halos_and_is_no_less_even() {
+    fn a_sampled_sea_in_patches_needs_far_fewer_halos_and_is_about_as_even() {
         for (shape, nodes, racks, field) in [
             ([20_000, 1, 2560, 6000], 300, 0, Field::Ocean),
             ([20_000, 1, 2560, 6000], 300, 3, Field::Simple),
