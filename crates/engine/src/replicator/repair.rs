@@ -276,6 +276,8 @@ impl Queue<'_> {
     /// Makes a parity shard again. That fetches all of its stripe, so it counts as several bricks.
     async fn refold(&self, shard: ShardId, known: Option<Manifest>) -> Result<()> {
         let (local, account) = (&self.replicator.local, self.account);
+        // Versions share rows, so a later one waits, and then links those that the first has folded.
+        let _twins = self.locks.lock(Digest::of_value(&("refold", shard.index))).await;
         let _room = self.budget.reserve(BUDGET_BYTES).await;
         let manifest = refold(local, shard, known, &self.restorers.of_places, account).await;
         if manifest.as_ref().is_err_and(|error| error.kind == ErrorKind::Corrupt) {
