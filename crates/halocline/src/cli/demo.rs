@@ -3,7 +3,6 @@
 use std::{path::Path, time::Instant};
 
 use anyhow::Result;
-use clap::ValueEnum;
 use halocline_core::{DType, Field, Schema};
 use serde_json::json;
 
@@ -48,7 +47,7 @@ async fn show(dir: &Path, out: Output) -> Result<()> {
     ));
 
     let mut results = Vec::new();
-    for operation in Operation::value_variants() {
+    for operation in Operation::MAIN {
         let (name, step, start) =
             (operation.to_string(), operation.step(&schema, true)?, Instant::now());
         let job = client.compute(&sea, vec![step.clone()], &name).await?;
