@@ -40,7 +40,7 @@ Losing two of 100 or 300 nodes changed none of that by more than two points. At 
 | Wall | What was done |
 |---|---|
 | An upload's manifests were sent in every poll, and hashed at every tick | A task is sent until a report lists it, and the hash is kept |
-| An archive that grew by appends kept the shards of its last rewrite | It is rewritten once more as its shards pass 32 GiB, if that gives four times as many. Giving every growing array 32 shards a node from the start would cost each append their syncs. Only the choice of layout is tested at that size |
+| An archive that grew by appends kept the shards of its last rewrite | **It still does.** 4bf6b2f8 rewrote it once more as its shards passed 32 GiB, and was taken out: in its own test the rewrite never came, and it would have made one append copy 3 TB. Such an archive has 96 shards on 12 nodes. Giving every growing array 32 shards a node from the start would cost each append their syncs |
 
 ## What is left
 

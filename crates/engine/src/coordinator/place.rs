@@ -1,6 +1,6 @@
 //! Choosing the layout and the replicas of new cells, for a new array or an edit.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::collections::BTreeMap;
 
 use halocline_catalog::{Racks, Sites, Version, placement_key};
 use halocline_core::{Layout, Op, Peer, Placement, Program, Result, Schema, ensure, limits};
@@ -21,10 +21,6 @@ const MOST_FURTHER_SHARDS: usize = 4096;
 /// if a node would have fewer than this, of at least these bytes, it gets twice as many.
 const FINE_SHARDS_A_NODE: usize = 6;
 const COARSE_SHARD_BYTES: u64 = 512 << 20;
-/// An archive whose shards grow to this size is rewritten, if it would then have so many times more. That
-/// takes minutes. Past this size it would take too long for an append.
-const OUTGROWN_SHARD_BYTES: Range<u64> = 32 << 30..64 << 30;
-const FAR_MORE_SHARDS: u32 = 4;
 /// An array with less than this on each node is neither sampled nor laid in patches. Its jobs are short.
 const LARGE_BYTES_A_NODE: u64 = 128 << 20;
 
@@ -55,10 +51,7 @@ impl Coordinator {
         let fits = |(tried, _): &(Layout, _)| given.as_ref().is_none_or(|given| given == tried);
         let (tried_layout, mut tried) = last_try.filter(fits).unzip();
         let layout = given.or(tried_layout).unwrap_or_else(|| match base {
-            Some(base) => {
-                let grown = base.layout.clone().grown(&schema, &stage.output, choose);
-                with_enough_shards(grown, &schema, choose)
-            }
+            Some(base) => base.layout.clone().grown(&schema, &stage.output, choose),
             None => choose(&schema),
         });
         check_brick_count(&layout, &schema)?;
@@ -143,19 +136,6 @@ pub(super) fn choose_layout(schema: &Schema, nodes: usize, given_bytes: Option<u
         it.shard_count() as usize > shards && it.deals_columns() == layout.deals_columns()
     };
     finer.into_iter().find(|it| is_coarse && is_finer(it)).unwrap_or(layout)
-}
-
-/// Lets an archive that began small spread over as many nodes and disks as one that began large.
-fn with_enough_shards(
-    layout: Layout,
-    schema: &Schema,
-    choose: impl Fn(&Schema) -> Layout,
-) -> Layout {
-    let shards = layout.shard_count();
-    let fresh = OUTGROWN_SHARD_BYTES
-        .contains(&(schema.bytes() / u64::from(shards)))
-        .then(|| choose(schema));
-    fresh.filter(|it| it.shard_count() >= FAR_MORE_SHARDS * shards).unwrap_or(layout)
 }
 
 struct Dealer {
@@ -313,24 +293,6 @@ mod tests {
             layout.shard_count()
         };
         assert_eq!([shards(32, 12), shards(32, 40), shards(32, 1000)], [384, 1280, 4000]);
-    }
-
-    #[test]
-    fn an_archive_that_grows_by_appends_gains_shards_while_a_rewrite_is_still_short() {
-        let choose = |schema: &Schema| choose_layout(schema, 12, None);
-        let schema = |days| ocean([days, 50, 720, 1440], [1, 1, 720, 1440]);
-        let (mut layout, mut last_rewritten) = (choose(&schema(1)), 0);
-        for days in 2..=20_000 {
-            let schema = schema(days);
-            let grown =
-                layout.clone().grown(&schema, &schema.region.with(0, days - 1..days), choose);
-            let grown = with_enough_shards(grown, &schema, choose);
-            if std::mem::replace(&mut layout, grown) != layout {
-                println!("{days} {}", layout.shard_count());
-                last_rewritten = schema.bytes();
-            }
-        }
-        assert!(layout.shard_count() >= 192 && last_rewritten < 2 << 40, "{layout:?}");
     }
 
     #[test]
