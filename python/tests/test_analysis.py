@@ -366,7 +366,9 @@ REFUSED: dict[str, Call] = {
     "from 0 to 1": lambda x: x.quantile(90),
     "at most 6": lambda x: x.polyfit("time", 7).polyfit_coefficients,
     "must rise": lambda x: x.groupby_bins("lat", [3, 1]).sum(),
-    "cells at once, past the limit": lambda x: x.expand_dims(m=20_000_000).polyfit("m", 1),
+    "cells at once, past the limit": lambda x: (
+        x.expand_dims(m=20_000_000).groupby("time.year").quantile(0.5, ["time", "m"], window=3)
+    ),
     "bins are past the limit": lambda x: halocline.histogram(x, x, bins=[np.arange(1100)] * 2),
     "past the limit of 1 PiB": lambda x: x.expand_dims(member=1 << 39),
     "pad: this lists something for each": lambda x: x.pad(lon=1 << 40),
