@@ -47,11 +47,13 @@ Halocline had five nodes and three votes, and stored its result. The library wor
 | 100 | 25 to 32 | 10 to 15 | 189 to 236 | 74 to 110 |
 
 **That was not linear.** A brick could hold 48 MiB, so wide margins outgrew it. I had also priced a layer at 0.3 ns, where it takes about 1, so bricks stayed thick to save fetching.
-One may now hold 128 MiB where that saves a seventh of the time. With one copy and a development build on a busy machine, 25, 50 and 100 turns then took 9.7, 20.9 and 46.8 CPU seconds, where they had taken 9.6, 21.3 and 81.3. Those are single runs, and a node with less memory than such a brick refuses it.
+In 080aeaed one could hold 128 MiB. With one copy and a development build on a busy machine, 25, 50 and 100 turns then took 9.7, 20.9 and 46.8 CPU seconds, where they had taken 9.6, 21.3 and 81.3. Those are single runs.
+That was taken back. A node with less memory than a brick refuses it, and a tester found that even 48 MiB, with its arriving tiles, did not fit a node of 64. A brick now holds 36 MiB, which has not been timed.
+**To be linear at 100 turns, the planner must know the nodes' memory,** and its witnesses must be told the same.
 
 ## What is left
 
 - **The kernel waits for memory.** A turn of the filter reads nine rows of a slice and writes five, and each has about 2.5 MB. Taking a band of rows through several turns would keep them in the cache.
-- Every layer is computed over all the frames, though the later ones need less. With 50 turns on a tenth of a degree, the frames have under 1.6 times the bricks' cells, from 1.74 with 48 MiB. With 360 turns and their cuts, the work is under 4 times the least, from 5. So a turn's cost is bounded, but not constant.
+- Every layer is computed over all the frames, though the later ones need less. With 50 turns on a tenth of a degree, the frames have under twice the bricks' cells. With 360 turns and their cuts, the work is under 6 times the least. So a turn's cost is bounded, but not constant.
 - `map_window` in a loop is linear, but has a stage for each turn, and joins its arrays in each. Fifty turns took 13 times the CPU of the same turns written with `roll`.
 - A brick has one key, so a changed cell has all of each brick within reach made again. Random rolls and stencils with parity, and lost shards under a cascade, have no test of their own.

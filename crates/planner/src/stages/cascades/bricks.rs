@@ -7,9 +7,10 @@ use halocline_kernels::CascadeKernel;
 use crate::grids::shorter;
 
 /// The most that a brick holds: its inputs, its result, and the rows of one slice.
-/// It takes the first, unless its margin is so wide that the second saves much time.
-const BYTES: [f64; 2] = [(48 << 20) as f64, (128 << 20) as f64];
-/// About the cells of a slice that the first leaves room for.
+/// With the tiles that arrive, that fits the least node. More would suit wide margins: see
+/// `journal/cascades.md`.
+const MOST_BYTES: f64 = (36 << 20) as f64;
+/// About the cells of a slice that this leaves room for.
 const SLICE_CELLS: f64 = 4e5;
 /// In nanoseconds: one cell of one layer, and one byte that is fetched and decoded.
 const LAYER: f64 = 1.0;
@@ -49,7 +50,7 @@ pub fn choose(cascade: &Cascade, top: &Operator, inputs: &[Operator], old: &Layo
     // The cluster may have been told to make small bricks.
     let is_cut = old.positions(&top.domain).cells() > 1;
     let most_cells = if is_cut { 4 * work.brick(&old.cuts).cells() } else { u64::MAX };
-    while work.weigh(&cuts).bytes > BYTES[1] || work.brick(&cuts).cells() > most_cells {
+    while work.weigh(&cuts).bytes > MOST_BYTES || work.brick(&cuts).cells() > most_cells {
         let Some(smaller) = work.smaller(&cuts) else { break };
         cuts = smaller;
     }
@@ -58,7 +59,7 @@ pub fn choose(cascade: &Cascade, top: &Operator, inputs: &[Operator], old: &Layo
         let (time, cells) = (work.weigh(&smaller).time, work.brick(&smaller).cells() as f64);
         let has_enough = all / cells > 2.0 * f64::from(old.shard_count());
         let is_small = has_enough || time * cells < LEAST_WORK;
-        if time > least * (1.0 + SPREADING) || (is_small && work.weigh(&cuts).bytes <= BYTES[0]) {
+        if is_small || time > least * (1.0 + SPREADING) {
             break;
         }
         cuts = smaller;
