@@ -152,7 +152,7 @@ Both came from trusting forecasts. A node's *lag* is how long after the median n
 | A node must seem late for two bricks' time | With 24 bricks a node, its progress comes in lumps | With the first rule, the rig's equal nodes got 0 and 0 substitutes, where they had 8, 7 and 3 |
 | A lag of twice the upper quartile's | Nodes that are all erratic | 8 and 7 substitutes in the simulator. With none, 18 and 28; with once, 18 and 16; with 1.5 times, 30 in the first. So this is noisy |
 | A node that is late only as a borrower keeps its own tasks | It gave up seven of them | Not measured by itself |
-| A lag of 15% of the job overrules the highest scatter yet seen | On 90 machines a smoothing's early forecasts scattered by 6 s, so for the rest of the job a node had to be 12 s late | Unit tests only |
+| A lag of 15% of the job need only pass the highest scatter yet seen, and not twice that | On 90 machines a smoothing's early forecasts scattered by 6 s, so for the rest of the job a node had to be 12 s late | Unit tests only |
 | An archive moves only for a lag of 4 s | A generation of 2.5 s moved 20 shards, and the next job took 40 s in place of 20, waiting for one to come back | Not measured by itself |
 | The links' rate comes from the survey for parity, if the job made one | The guess was a part of the stage's length, which for that smoothing was a fourth of the links' rate or less | Unit tests only |
 
@@ -162,6 +162,26 @@ Both came from trusting forecasts. A node's *lag* is how long after the median n
 | The time for which a node may stand still follows its peers' whole work | A small job beside a stalled disk took 0.63 s, against a limit of 0.57 |
 | The verdict on links is deleted | Stripes beside one slow sender took 116 s in place of 7. Its takers seem as slow as it does, and only the flows tell them apart. So it stays |
 | Closer tolerances for [late votes](late-votes.md), and twelve other settings | A mean on unlike nodes took 8.87 to 9.38 s, against 8.92. No threshold is what holds it at 1.45 times the equal nodes' |
+
+**On 300 machines, the first form of the last rules was too eager.** A lag then overruled all earlier scatter, a busy link was taken to carry 0.4 of its timed rate, and the lag had no need to last.
+The source was uneven, with the fullest machine at 1.64 times the median. A cumsum named 1,430 substitutes and took 14.4 s, with its median machine at 9.1 s, where 0.5.0 took 24 s and 6.4.
+Over half came once the median node had ended its own tasks, when the present scatter is nothing. A mean named 1,167 for shards that only waited for passes, so in a reduction another voter must now have made more of the shard.
+The rules above have not run at that size.
+
+### The rig
+
+These are `flash` with 24 nodes and `--disk 20`, on a machine at a load of 60 to 150, with a debug build from before those last mends. A 32nd of each output was checked, and was right.
+
+| Cumsum | Seconds in each run | Over equal nodes | Aim |
+|---|---|---|---|
+| Equal nodes | 21.2, 21.1, and 27.7 at the highest load | | |
+| `--uneven` | 32.5, 30.6. Without the quartile's lag, 30.2 and 44.7, in turn with 78.4 and 64.5 for the build before this work | 1.5 | 1.2 |
+| `--uneven --deal-every 3` | 32.6 | 1.5 | 1.25 |
+| Two killed at 5 s | 36.7 at a load of 20, with an earlier build. 54.4 and 148 at the highest load | 1.7 and more | 1.3 |
+
+**All aims are missed, and the links stand in the way.** A shard takes 6 to 12 s of a link. In the run of 36.7 s the busiest link brought 58 MB at 2 MB/s, and borrowed shards took about twice their forecast.
+In the run of 148 s the source was still moving back from its own substitutes. Its two heirs rank before any forecast, so they took most of the dead nodes' shards.
+Smoothing on unlike nodes, nodes that are short of cores, and rolling restarts were not run.
 
 ## The coordinator's cost
 
@@ -173,3 +193,4 @@ A tick takes about 6 µs for each open shard, so ticks are further apart beyond 
 2. **Busy links.** A move is charged a link's whole rate, although halos or shared reading may be using it.
 3. **A mean shows the forecast no progress** until its passes end, so only its votes move.
 4. **A slow keeper** is not replaced, and its stripe dissolves.
+5. **Heirs** are given shards however late they will be, and the job waits for their copies.

@@ -42,6 +42,11 @@ impl Backlogs {
         self.nodes.extend(backlog.map(|passes| (node, passes)));
     }
 
+    /// Whether no node has been asked for any pass.
+    pub fn is_empty(&self) -> bool {
+        self.nodes.is_empty()
+    }
+
     /// Decides afresh which nodes are late, in a stage of this age. Until it can tell, the `slow` ones are.
     pub fn judge(&mut self, age: Duration, slow: BTreeSet<NodeId>) {
         let usual = |of: fn(&Passes) -> f64| median(self.nodes.values().map(of)).unwrap_or(0.0);

@@ -9,7 +9,7 @@ use halocline_core::{NodeId, Peer};
 use tracing::Level;
 
 use super::{
-    Shard, Tally, Task,
+    Shard, Tally,
     forecast::{POOR_BORROWER, UsualTask, Work},
     staffing::Want,
 };
@@ -180,17 +180,22 @@ impl Tally<'_> {
                 && self.hopeful(shard).any(|it| it == node)
                 && shard.tasks[&node].order.gives_vote()
                 && (self.forecast.has_stopped(node)
-                    || self.live(shard).any(|(other, task)| self.is_ahead(other, task, node)))
+                    || self.live(shard).any(|(other, _)| self.is_ahead(shard, other, node)))
         })
     }
 
     /// If no other voter is ahead of a late node, then it is the shard that takes long, or what it
-    /// waits for. That would hold up a substitute too.
-    fn is_ahead(&self, voter: NodeId, task: &Task, late: NodeId) -> bool {
+    /// waits for. That would hold up a substitute too. A reduction's shards wait for other nodes' passes,
+    /// of which forecasts know nothing, so there a voter must have made more of this very shard.
+    fn is_ahead(&self, shard: &Shard, voter: NodeId, late: NodeId) -> bool {
+        let (task, own) = (&shard.tasks[&voter], &shard.tasks[&late]);
         match task.state {
             TaskState::Sealed(_) | TaskState::Folded(_) => true,
             TaskState::Working => {
-                !task.is_aside && self.forecast.beats(self.forecast.end(voter), late)
+                !task.is_aside
+                    && self.forecast.beats(self.forecast.end(voter), late)
+                    && (self.backlogs.is_empty()
+                        || task.progress.bricks_done > own.progress.bricks_done)
             }
             TaskState::Failed { .. } | TaskState::Stopped => false,
         }

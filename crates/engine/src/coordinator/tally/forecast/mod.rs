@@ -33,7 +33,7 @@ const EARLIEST: f64 = 0.25;
 const FIRST_GUESS_OF_LINK: f64 = 6.0;
 /// A link that has been timed takes this many times longer again while its node's cores are full. Borrowers
 /// also wait for their leaders and their turns, so what they show is believed only down to half of that rate.
-const BUSY_LINK: f64 = 2.0;
+const BUSY_LINK: f64 = 3.0;
 /// A substitute keeps its task unless its pace is under this. The node that it stands in for comes
 /// back to the shard anyway, and slow links would hold up a further substitute too.
 pub const POOR_BORROWER: f64 = 0.6;
@@ -183,7 +183,7 @@ impl Forecast {
             None => (guess, guess / (1.0 + self.on_cores / 2.0), 0.0),
             Some(_) => {
                 let busy_guess = guess / (1.0 + BUSY_LINK * self.on_cores);
-                (guess / (1.0 + self.on_cores / 2.0), busy_guess, busy_guess / 2.0)
+                (guess / (1.0 + self.on_cores), busy_guess, busy_guess / 2.0)
             }
         };
         let rate = median(measured.filter_map(|it| it.rate()).chain([busy_guess])).unwrap_or(guess);
@@ -306,7 +306,7 @@ impl Forecast {
 
     /// Each move slows three other nodes, so only the *tail* is relieved: the nodes whose own work
     /// makes them twice as late as the last quarter begins. Where forecasts have scattered, that asks
-    /// for more, unless a node's lag alone puts it there.
+    /// for more, though only half as much of a lag that a node has already.
     pub fn is_late(&self, node: NodeId) -> bool {
         self.age >= EARLIEST * self.length()
             && self.is_later_than(TOLERANCE, node, self.end(node))
@@ -318,7 +318,8 @@ impl Forecast {
         let is_forecast = self.own_end(node) > self.usual_end + 2.0 * self.scatter
             && self.end(node) > self.usual_end + self.scatter
             && self.lag(own, 0.0) > self.least_lag();
-        let sure_lag = (TOLERANCE * self.length()).max(2.0 * (self.sound_end - self.usual_end));
+        let scatter = self.scatter.max(2.0 * (self.sound_end - self.usual_end));
+        let sure_lag = scatter.max(TOLERANCE * self.length());
         doubted_since.is_some_and(|since| self.age - since >= PROOF * self.latency)
             && (is_forecast || self.lag(own.min(to_do), 0.0) > sure_lag.max(self.least_lag()))
     }

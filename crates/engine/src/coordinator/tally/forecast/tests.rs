@@ -71,8 +71,8 @@ fn a_node_that_is_far_behind_is_late_although_forecasts_once_scattered() {
         let tasks = (0..12).map(|id| (NodeId(id), own(if id == 0 { left } else { 4.0 }), true));
         late(&scattered.next(8.0, USUAL, rates, tasks))
     };
-    assert!(scattered.scatter >= 4.0);
-    assert_eq!([late_with(5.0), late_with(7.0)], [vec![], vec![0]]);
+    assert!(scattered.scatter == 4.0);
+    assert_eq!([late_with(7.0), late_with(9.0)], [vec![], vec![0]]);
 }
 
 #[test]

@@ -31,7 +31,7 @@ fn files(cluster: &Cluster, node: usize, job: &Job) -> BTreeSet<(u32, String)> {
 #[test]
 fn a_slow_node_drops_a_stage_that_others_have_finished() {
     let steps = json!([
-        {"op": "cumsum", "dim": "time"}, {"op": "roll", "dim": "y", "by": 5},
+        {"op": "cumsum", "dim": "time"}, {"op": "roll", "dim": "y", "by": 1501},
     ]);
     let cluster = cluster(DISK_TIME);
     play(&cluster, async |client, _| {
