@@ -208,3 +208,35 @@ One sitting's first twelve minutes were lost, because the keys' permission to fo
 ## A smoothing and a mean
 
 **The question.** Both take far longer than a cumsum at full size, and the rig shows neither gap. What do their machines send and wait for? Ninety machines with the same bytes each should be enough to see that.
+
+**The answer.** The build was b37e4320, the map was 1280 x 3600, and each job ran twice. The smoothings and cumsums were sampled and exact. The means were not checked.
+
+| Job | Took | Half / 90% / last | GB on each link | Hedges | Computing | Messages | Other threads | Tunnels and the kernel | Idle |
+|---|---|---|---|---|---|---|---|---|---|
+| cumsum | 8.4, 8.1 | 6.6 / 7.3 / 7.9 | 0.25 | 0 | 35% | 10% | 10% | 17% | 22% |
+| mean | 16.2, 15.6 | 13.4 / 14.5 / 15.3 | 0.95 | 18,323 | 12% | 19% | 4% | 34% | 22% |
+| smooth | 22.0, 22.6 | 17.7 / 20.0 / 22.3 | 0.96 | 207 | 25% | 12% | 12% | 25% | 17% |
+
+So the mean was slow on its median machine, and not in its tail. It should send nothing, but a node that was called late gave away all its votes, and their borrowers became late in turn.
+A smoothing sent 42 GB of halos, and 31 to 42 GB to substitutes. Its threads that read ahead took a tenth of the cores, much of that for zeroing fresh pages.
+
+## With patches, and few moved votes
+
+**The question.** Do patches cut a smoothing's halos on real machines, and what do they cost a cumsum? Is a mean now quicker than a cumsum?
+
+### The first sitting
+
+**Every job was worse than it should be, because the array was dealt unevenly.** [The sample of the land missed a season](bugs/160-a-sample-missed-the-summer.md), and the fullest of 300 machines held 1.64 times the median's bytes.
+The build was 37c50437's engine. These are single runs, of which 0.03% to 0.05% was compared and exact. One more cumsum failed, as that machine's disk was full beside both builds' sources.
+
+| Job | Build | Took | Reading | Substitutes | Hedges | GB sent | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| mean | 0.5.0 | 25.3 | 8.7 / 11.3 / 23.7 | 0 | 0 | 9 | A slower machine |
+| mean | New | 35.4 | 5.2 / 9.8 / 34.9 | 1,167 | 48,346 | 81 | One node lent 4 GB, while the rest were three quarters idle |
+| cumsum | 0.5.0 | 24.0 | 6.4 / 8.6 / 23.6 | 0 | 0 | 1 | A slower machine |
+| cumsum | New | 14.4 | 8.5 / 10.6 / 13.9 | 1,430 | 75 | 152 | More work: the fullest nodes |
+| smooth | New | 27.3 | 17.5 / 21.0 / 26.3 | 1,576 | 572 | 287, of which 63 were halos | The fullest nodes, which read 19 to 30 GB. That was not traced |
+
+### The second sitting
+
+**The question.** With the sample mended, are patches even on real machines, or should columns be scattered again? Have the bounds on borrowing ended the mean's tail?
