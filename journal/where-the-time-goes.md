@@ -240,3 +240,37 @@ The build was 37c50437's engine. These are single runs, of which 0.03% to 0.05% 
 ### The second sitting
 
 **The question.** With the sample mended, are patches even on real machines, or should columns be scattered again? Have the bounds on borrowing ended the mean's tail?
+
+**The answer.** Patches stay. The fullest machine holds 1.15 times the median's bytes, where scattered columns gave 1.27. **A smoothing takes 17 s where it took 30, and a mean 8 s where it took 16. A cumsum is no faster,** at 7.7 to 10.9 s.
+
+The build was 6ea37451. These were other machines, and 0.5.0 did not run on them, so those comparisons are across sittings. Every run was cold, and 0.02% to 0.11% of each output was compared and exact.
+The limits use the first table's rates: 3.2 s for a cumsum, 4.4 for a smoothing and 1.2 for a mean. Rows are in the order in which they ran.
+
+| Job | Took | Limits | Reading, or writing if later | Substitutes | Hedges | GB sent | CPU s/GiB | Why the last were last |
+|---|---|---|---|---|---|---|---|---|
+| cumsum | 9.2 | 2.9 | 4.7 / 6.7 / 8.9 | 439 | 58 | 19 | 2.0 | Slower disks, 85% busy, which kept their work |
+| cumsum | **7.7** | 2.4 | 4.4 / 6.0 / 7.5 | 222 | 0 | 26 | 1.7 | The same |
+| smooth | **16.8** | 3.9 | 9.7 / 12.3 / 16.4 | 0 | 385 | 45 | 3.8 | The same three machines, of which none was relieved |
+| smooth | 17.4 | 4.0 | 11.4 / 13.3 / 17.0 | 494 | 259 | 124 | 3.8 | Slower machines |
+| mean | **7.4** | 6.0 | 4.6 / 6.1 / 7.0, for reading | 0 | 17,572 | 44 | 1.5 | No one node: outputs were written from 6.4 s on |
+| mean | 8.6 | 7.0 | 4.6 / 6.5 / 8.4, for reading | 0 | 13,276 | 40 | 1.6 | Slower cores |
+| cumsum | 10.9 | 3.4 | 8.0 / 9.3 / 10.4 | 789 | 13 | 102 | 2.2 | Not traced. Relief slowed the median machine, or a slow spell caused the relief |
+| cumsum | 8.3 | 2.6 | 4.8 / 6.3 / 7.9 | 135 | 0 | 23 | 1.8 | Not traced |
+
+These are the shares of all cores' time until 90% had finished.
+
+| | Computing | Messages | Other threads | Tunnels and the kernel | Taken by the host | Idle | The disk was busy |
+|---|---|---|---|---|---|---|---|
+| cumsum, 7.7 s | 36% | 6% | 9% | 7% | 2% | 40% | 57% |
+| smooth, 16.8 s | 33% | 9% | 15% | 12% | 6% | 24% | 52% |
+| mean, 7.4 s | 23% | 14% | 5% | 17% | 4% | 37% | 33% |
+
+### What follows
+
+1. **The bottleneck is the tail again.** A cumsum's median machine now ends at 4.4 to 4.8 s, where it ended at 5.8, but the job takes 1.7 to 2.0 times that, where it took 1.3 to 1.4.
+   The last machines' disks are the limit, and they send or shed almost nothing. The higher bar for relief, which keeps equal nodes from moving work, probably now comes too late for a job of five seconds.
+2. **Relief is all or nothing.** Like jobs sent 19 to 102 GB, and one smoothing moved nothing while the next moved 80 GB and ended no sooner. Something between them would end near 6.5 s, which is twice the limit.
+3. **A smoothing writes twice a cumsum's bytes,** three times over. Its median machine moves 14 GB, for which its disk needs 7.6 s, so that design cannot reach twice its limit once there is any tail.
+4. **A mean still sends 40 GB that it does not need,** for votes that move. It also reads three copies, which alone is three limits.
+
+Generating the source took 21.5 s, where scattered columns took about 17. A job of more than 2^24 bricks was to follow on a second cluster, but the first had used up the keys' permission to found one.
