@@ -23,3 +23,7 @@ Twelve nodes in four racks had disks and links of 40 MB/s, at loads of 100 to 16
 
 No job or read failed, 113 outputs equalled the reference, and a history of 17,126 calls broke no rule. The new leader in `slow` is the power cut's, seen by a call that began just before it. The lost rack was still being repaired when the load ended.
 An earlier run, at a load of about 100, had no failure either. Its small jobs waited 1.9 / 22 s, and its rack was repaired in 24 s, of which ten were `--dead-after`.
+
+## On real machines
+
+**The question.** Do the harness and its timetable work on twelve real machines, with real losses of power, before they are given 300?

@@ -274,3 +274,7 @@ These are the shares of all cores' time until 90% had finished.
 4. **A mean still sends 40 GB that it does not need,** for votes that move. It also reads three copies, which alone is three limits.
 
 Generating the source took 21.5 s, where scattered columns took about 17. A job of more than 2^24 bricks was to follow on a second cluster, but the first had used up the keys' permission to found one.
+
+## Twelve machines of eight cores
+
+**The question.** Labs buy a few large servers. With four times the cores for each disk and link, what holds a job up, and what has changed since 0.5.0?
