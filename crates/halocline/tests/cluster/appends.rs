@@ -109,8 +109,13 @@ async fn after_each_append_a_rerun_computes_under_two_percent() {
             let share = |name| rerun.count(name) as f64 / cold.count(name) as f64;
             let read = rerun.read_to_compute() as f64 / cold.read_to_compute() as f64;
             let shares = [computed(&rerun), read, share("bytes_written")];
+            assert!(shares[0] <= 0.02, "day {day}: {shares:?}");
+            // If the machine stalls a node, the others rightly read and write in its place.
+            if rerun.count("hedges") + rerun.count("stand_ins") + cold.count("stand_ins") > 0 {
+                continue;
+            }
             // Merging runs copies tiles, so some nights read and write up to a row of bricks.
-            assert!(shares[0] <= 0.02 && shares[1].max(shares[2]) < 0.12, "day {day}: {shares:?}");
+            assert!(shares[1].max(shares[2]) < 0.12, "day {day}: {shares:?}");
             let checked = rerun.count("bytes_read") - rerun.read_to_compute();
             assert!(checked <= 3 * rerun.info.stored_bytes, "each copy is checked once at most");
             worst.iter_mut().zip(shares).for_each(|(worst, share)| *worst = worst.max(share));
@@ -118,6 +123,7 @@ async fn after_each_append_a_rerun_computes_under_two_percent() {
         lab.compute(&sea, &backward(), "back").await;
     }
     println!("the worst shares computed, read and written, of cumsum and smooth: {worst:.4?}");
+    assert!(worst.as_flattened().iter().any(|&it| it > 0.0), "no rerun was left undisturbed");
     lab.check(&sea).await;
     lab.check_copies(&sea).await;
 
