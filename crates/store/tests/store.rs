@@ -16,7 +16,7 @@ use halocline_platform::{
     Access, Account, Arbiter, Disk, File, Share, Space, Stat,
     sim::{DiskFaults, Drive, Machine, Net},
 };
-use halocline_store::{Buffer, Draft, Entry, Inheritance, Key, Manifest, Store, Totals};
+use halocline_store::{Brick, Buffer, Draft, Entry, Inheritance, Key, Manifest, Store, Totals};
 
 #[path = "store/several_disks.rs"]
 mod several_disks;
@@ -198,6 +198,31 @@ async fn inherit(store: &Store, from: ShardId, to: ShardId, entry: Entry, tiling
     });
     add.await.unwrap();
     draft.finish(entry.key, Vec::new(), ()).await.unwrap();
+}
+
+#[tokio::test]
+async fn the_scrub_s_checks_find_all_rot_in_a_record_of_shared_tiles() {
+    let mut missed_by_own_tiles = 0;
+    for from_end in (1..2048).step_by(64) {
+        let (machine, tiling) = (Machine::new(&Net::new(0), "a:1"), tiling(2000));
+        let store = Store::open(machine.boot(), false, |_| {}).unwrap();
+        let entry = write(&store, shard(1), &tiling).await;
+        inherit(&store, shard(1), shard(2), entry, &tiling).await;
+        let (path, size) = machine.drive().files().into_iter().min_by_key(|file| file.1).unwrap();
+        machine.drive().flip_bit(&path, size - from_end).unwrap();
+        let open = || store.brick(shard(2), entry, &account());
+        let is_sound = async |tiles: fn(&Brick) -> Vec<Vec<u64>>| {
+            let Ok(brick) = open() else { return false };
+            let tiles = tiles(&brick);
+            store.check_tiles(brick, tiles).await.is_ok()
+        };
+        let own = is_sound(Brick::own_tiles).await;
+        let shared = open().and_then(|mut brick| brick.check_shared_forms()).is_ok();
+        let all = is_sound(Brick::tiles).await;
+        assert_eq!(own && shared, all, "{from_end} bytes from the end");
+        missed_by_own_tiles += u32::from(own && !all);
+    }
+    assert!(missed_by_own_tiles > 0);
 }
 
 #[tokio::test]

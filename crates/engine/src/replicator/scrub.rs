@@ -172,10 +172,13 @@ impl Replicator {
         }
     }
 
-    /// The store raises the alarm about whatever it cannot open.
+    /// The store raises the alarm about whatever it cannot open, or that disagrees with its layers.
     async fn open_each_brick(&self, shard: ShardId, manifest: Digest) -> Result<Vec<Entry>> {
         let opening = self.local.store.blocking(move |store| {
-            let open = |entry| store.brick(shard, entry, &errand(REPAIR_USER)).map(|_| entry);
+            let open = |entry| {
+                store.brick(shard, entry, &errand(REPAIR_USER))?.check_shared_forms()?;
+                Ok(entry)
+            };
             store.manifest(shard, manifest)?.0.into_values().map(open).collect()
         });
         opening.await

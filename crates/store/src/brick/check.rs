@@ -1,6 +1,9 @@
 //! Reading a brick through, to check it.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, OnceLock},
+};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -8,7 +11,7 @@ use halocline_core::{Result, error};
 use halocline_kernels::tile;
 
 use super::Brick;
-use crate::{Buffer, Store, layers::STEP_TILES};
+use crate::{Buffer, Store, index::Part, layers::STEP_TILES};
 
 /// Tiles are read in stretches of about so many bytes, of which so many are on their way.
 const READS: (u64, usize) = (1 << 20, 3);
@@ -59,6 +62,22 @@ impl Store {
 }
 
 impl Brick {
+    /// Checks the shared tiles for which it records other bytes than their layers do. That record
+    /// has no checksum, and a check of each file's own tiles never looks at this part of it.
+    pub fn check_shared_forms(&mut self) -> Result<()> {
+        let mut known = BTreeSet::new();
+        for part in &self.parts[1..] {
+            let (layer, index) = Part::open_indexed(part.path.clone(), part.file.clone())?;
+            known.extend(layer.read_stored_hashes(&index)?);
+        }
+        for position in self.tiles_where(|extent| extent.file != 0) {
+            if self.recorded_hash(&position)?.is_some_and(|hash| !known.contains(&hash)) {
+                self.check_tile(&position, None, &mut Buffer::default())?;
+            }
+        }
+        Ok(())
+    }
+
     /// A tile whose stretch could not be read is read by itself, which shows whose fault that was.
     fn check_tile(
         &mut self,
