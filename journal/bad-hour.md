@@ -26,4 +26,4 @@ An earlier run, at a load of about 100, had no failure either. Its small jobs wa
 
 ## On real machines
 
-**The question.** Do the harness and its timetable work on twelve real machines, with real losses of power, before they are given 300?
+**The question.** Do the harness and its timetable work on twelve real machines, with real losses of power, before they are given 300? That has not been run yet.

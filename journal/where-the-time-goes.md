@@ -278,3 +278,15 @@ Generating the source took 21.5 s, where scattered columns took about 17. A job 
 ## Twelve machines of eight cores
 
 **The question.** Labs buy a few large servers. With four times the cores for each disk and link, what holds a job up, and what has changed since 0.5.0?
+
+**The answer.** The jobs are 1.6 to 2.8 times as fast, with about half the CPU for a smoothing and a mean. **The cores are two thirds idle, and the disks only 60% busy,** so these nodes mostly wait. For what was not traced.
+
+The source was 20000 x 512 x 960 cells in 200,000 chunks, or 39 GB. The build was 6ea37451, and took turns with 0.5.0. Runs were cold, and 4% to 7% of each output was compared and exact. The third means were cut off.
+
+| Job | 0.5.0's seconds | New | CPU s/GiB, 0.5.0 and new | The new build's half / 90% / last, in its second run |
+|---|---|---|---|---|
+| cumsum | 19.1, 20.6, 15.0 | 10.4, 11.0, 9.1 | 8.3 to 10.2; 5.4 to 6.8 | 9.5 / 10.5 / 10.9 |
+| smooth | 20.0, 21.9, 18.6 | 9.9, 9.7, 9.2 | 10.9 to 12.7; 5.3 to 5.7 | 8.1 / 9.5 / 9.6 |
+| mean | 12.9, 12.0 | 4.6, 4.8 | 5.5 to 6.2; 2.8 | 3.1 / 4.4 / 4.6, for reading |
+
+There is almost no tail. A cumsum takes as long as a smoothing, which writes twice as much, and uses three times the CPU for a GiB that it uses on two cores. It is the next thing to profile.
