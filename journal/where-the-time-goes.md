@@ -290,3 +290,8 @@ The source was 20000 x 512 x 960 cells in 200,000 chunks, or 39 GB. The build wa
 | mean | 12.9, 12.0 | 4.6, 4.8 | 5.5 to 6.2; 2.8 | 3.1 / 4.4 / 4.6, for reading |
 
 There is almost no tail. A cumsum takes as long as a smoothing, which writes twice as much, and uses three times the CPU for a GiB that it uses on two cores. It is the next thing to profile.
+
+## When to relieve
+
+**The question.** Slow disks keep their work, and the job takes 1.7 to 2.0 times its median machine. Which of the forecast's bars holds relief back, and does any setting end near twice the limit?
+Would a mean be quicker if no vote moved? The rig has neither these machines' costs nor their noise. 120 machines with the same bytes each should show it, with a build that reads the bars from a file at each job.
