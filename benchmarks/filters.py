@@ -27,7 +27,7 @@ RNG = np.random.default_rng()
 
 
 def pop_filter(sst: Any, grid: dict[str, Any], spec: Any) -> Any:
-    """The example in docs/grids.md."""
+    """The example in docs/guide/06-model-grids.md."""
     wet = grid["wet_mask"]
     east = wet * wet.roll(x=-1) * grid["dye"] / grid["dxe"]
     north = wet * wet.shift(y=-1, seams=POP) * grid["dxn"] / grid["dyn"]

@@ -1,7 +1,6 @@
 """`halocline.apply_ufunc` on a cluster, against `xarray.apply_ufunc`."""
 
 import math
-import re
 import subprocess
 import sys
 from pathlib import Path
@@ -12,10 +11,11 @@ import xarray as xr
 from scipy import ndimage, signal, stats
 
 import halocline
+from manual import chapter, python_of
 from needs import NEWEST
 from support import fresh, run
 
-PAGE = (Path(__file__).parents[2] / "docs" / "functions.md").read_text()
+PAGE = chapter(7).partition("## When it goes wrong")[0]
 COORDS = {
     "time": xr.date_range("2001-01-01", periods=40),
     "depth": [0.0, 10, 30, 70, 150],
@@ -333,10 +333,10 @@ def test_the_package_needs_neither_scipy_nor_numba(cluster, stored, tmp_path):
 @NEWEST
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
 def test_the_manuals_examples_give_what_xarray_gives(stored, tmp_path):
-    code = "".join(re.findall(r"```python\n(.*?)```", PAGE.partition("## A step")[0], re.DOTALL))
+    code = python_of(PAGE.partition("## A step")[0])
     (path := tmp_path / "page.py").write_text(code)
-    found = {"halocline": halocline, "temp": stored[0], "rain": stored[1]}
-    wanted = {"halocline": xr, "temp": TEMP, "rain": RAIN}
+    found = {"halocline": halocline, "np": np, "temp": stored[0], "rain": stored[1]}
+    wanted = {"halocline": xr, "np": np, "temp": TEMP, "rain": RAIN}
     for names in (found, wanted):
         exec(compile(code, path, "exec"), names)
     results = [name for name, it in found.items() if type(it) is halocline.Plan]
@@ -346,7 +346,7 @@ def test_the_manuals_examples_give_what_xarray_gives(stored, tmp_path):
 
 
 def test_the_manuals_other_examples_run(stored, tmp_path):
-    code = "".join(re.findall(r"```python\n(.*?)```", PAGE.partition("## A step")[2], re.DOTALL))
+    code = python_of(PAGE.partition("## A step")[2])
     (path := tmp_path / "page.py").write_text(code)
     names = {"halocline": halocline, "np": np, "temp": stored[0], "rain": stored[1]}
     exec(compile(code, path, "exec"), names)

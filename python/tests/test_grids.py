@@ -1,18 +1,17 @@
 """The manual's examples of model grids, against padding by hand and against xgcm."""
 
 import re
-from pathlib import Path
 
 import numpy as np
 import pytest
 import xarray as xr
 
 import halocline
+from manual import blocks, chapter
 from needs import NEWEST
 from support import fresh
 
-PAGE = (Path(__file__).parents[2] / "docs" / "grids.md").read_text()
-PERIODIC, TRIPOLAR, FACES, FILTER = re.findall(r"```python\n(.*?)```", PAGE, re.DOTALL)
+PERIODIC, _, TRIPOLAR, FACES, FILTER = (code for _, code in blocks(chapter(6)))
 RNG = np.random.default_rng(8)
 CUBE = {
     0: {"X": ((3, "X", False), (1, "X", False)), "Y": ((4, "Y", False), (5, "Y", False))},

@@ -1,4 +1,4 @@
-"""The page of recipes runs, and gives what xarray and NumPy do."""
+"""The page of recipes, and the guide's simpler ones, give what xarray and NumPy do."""
 
 import re
 from functools import partial
@@ -11,9 +11,12 @@ import xarray as xr
 
 import halocline
 from conftest import Cluster
+from manual import DOCS, example, python_of
 from needs import NEWEST
 
-PAGE = (Path(__file__).parents[2] / "docs" / "recipes.md").read_text()
+PAGE = (DOCS / "recipes.md").read_text()
+MEANS = example(5, "global_mean =")
+FROM_THE_GUIDE = MEANS + example(4, "atlantic =") + example(5, "fit =") + example(6, "finer =")
 
 
 def ocean() -> dict[str, Any]:
@@ -65,20 +68,14 @@ def write_weights(path: Path) -> None:
 def as_typed(data: dict[str, Any]) -> dict[str, Any]:
     """The results of the page's first sections, which xarray runs as they are."""
     names = data | {"np": np, "xr": xr, "halocline": xr}
-    first = PAGE[PAGE.index("## Means") : PAGE.index("## Percentiles")]
+    first = MEANS + python_of(PAGE[PAGE.index("## Indices") : PAGE.index("## Spells")])
     # Halocline's sums keep land missing.
-    code = re.sub(r"\.sum\(([^()]*)\)", r".sum(\1, min_count=1)", code_of(first)).replace(
-        "(, ", "("
-    )
+    code = re.sub(r"\.sum\(([^()]*)\)", r".sum(\1, min_count=1)", first).replace("(, ", "(")
     exec(code, names)
     results = (
         "global_mean hovmoller variability nino heat_content drift fluxes.u fluxes.temp vorticity"
     )
     return {name: eval(name, names) for name in results.split()}
-
-
-def code_of(text: str) -> str:
-    return "".join(re.findall(r"```python\n(.*?)```", text, re.DOTALL))
 
 
 def longest_run(flags: Any) -> int:
@@ -192,7 +189,7 @@ def expected(data: dict[str, Any], page: dict[str, Any]) -> dict[str, Any]:
         "advance": advance,
         "retreat": retreat,
         "finer[:2]": finer.rename(y="lat", x="lon"),
-        "coarser": sst.coarsen(lat=2, lon=3).mean(),
+        "coarser": sst.coarsen(lat=3, lon=2).mean(),
         "eke": (centred * dz / 2).sum("depth", min_count=1),
         "across": northward.isel(page["path"]).sum("depth", min_count=1).cumulative("along").sum(),
         "atlantic": sst.sel(lon=[300, 330, 0, 30]),
@@ -209,7 +206,7 @@ def test_the_recipes(own_cluster: Cluster, tmp_path: Path, monkeypatch: pytest.M
         for name, array in data.items():
             client.put(name, array)
     write_weights(tmp_path / "weights.nc")
-    exec(code_of(PAGE), page)
+    exec(python_of(PAGE) + FROM_THE_GUIDE, page)
     for name, due in (as_typed(data) | expected(data, page)).items():
         found = eval(name, page).compute().transpose(*due.dims)
         assert due.std() > 0, name

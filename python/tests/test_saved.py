@@ -15,6 +15,7 @@ import xarray as xr
 
 import halocline
 from conftest import Cluster
+from manual import example
 from support import N, fresh, run
 
 DAY = np.timedelta64(1, "D")
@@ -116,10 +117,10 @@ def test_a_plan_by_several_parts_of_dates_is_refused_once_it_has_other_groups(
 
 
 def test_the_manuals_recipe(cron: Cron, name: str) -> None:
-    page = (Path(__file__).parents[2] / "docs" / "python.md").read_text()
-    code = page.partition("## Plans for every night")[2].split("```")[1].removeprefix("python")
+    code = example(8, 'save("week.json")')
     code = code.replace('"sst', f'"{name}').replace("week.json", str(cron.path))
-    exec(code, {"client": cron.client, "numpy": np})
+    code = code.replace('"2014"', '"2020"')
+    exec(code, {"client": cron.client, "np": np})
     cron.client.put(name, NIGHT, append_dim="time")
     cron.cluster.run("run", cron.path, output := fresh())
     anomaly = SEA[-7:].groupby("time.month") - monthly(PAST)
