@@ -9,8 +9,7 @@ nft and ip.
     run(main)
 
 Importing it restarts the script in network, mount and process namespaces of its own. So ports
-never clash,
-no fault can reach anything else, and every node and mount ends with the script.
+never clash, no fault can reach anything else, and every node and mount ends with the script.
 """
 
 import fcntl
@@ -175,23 +174,23 @@ class Cluster:
             timeout=timeout,
         )
 
-    def http(self, node, method, path, body=None, token=None, timeout=10):
-        """The status and the JSON or bytes of one node's answer. The status is 0 if there was none."""
+    def begin(self, node, method, path, body=None, token=None, timeout=10):
+        """One node's answer, whose body has yet to be read."""
         link = http.client.HTTPSConnection(
             self.address(node), timeout=timeout, context=ssl._create_unverified_context()
         )
+        sent = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
+        link.request(method, path, sent, {"Authorization": f"Bearer {token or self.token}"})
+        return link.getresponse()
+
+    def http(self, *request, **options):
+        """The status and the JSON or bytes of that answer. The status is 0 if there was none."""
         try:
-            sent = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
-            link.request(method, path, sent, {"Authorization": f"Bearer {token or self.token}"})
-            reply = link.getresponse()
-            data = reply.read()
-            return reply.status, json.loads(data) if data and "json" in reply.getheader(
-                "content-type", ""
-            ) else data
+            with self.begin(*request, **options) as reply:
+                data, is_json = reply.read(), "json" in reply.getheader("content-type", "")
+                return reply.status, json.loads(data) if data and is_json else data
         except (OSError, http.client.HTTPException) as error:
             return 0, repr(error)
-        finally:
-            link.close()
 
     def status(self):
         for node in filter(self.runs, self.processes):
@@ -317,6 +316,13 @@ class Cluster:
         Path(f"{mount}.img").unlink(missing_ok=True)
         sh("mkfs.ext4", "-q", "-m", 0, "-i", 8192, f"{mount}.img", self.size)
         return sh("mount", "-o", "loop,commit=300", f"{mount}.img", mount)
+
+    def fill(self, node, disk=0, leave=0):
+        """Fills all but so many bytes of a disk with a file, and gives its path."""
+        path = self.mount(node, disk) / "filler"
+        with open(path, "wb") as file:
+            os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(path).free - leave)
+        return path
 
     def erase(self, *nodes):
         """Kills the nodes, and empties their folders."""
