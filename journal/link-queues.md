@@ -29,6 +29,8 @@ So the window no longer reacts to a shortfall. Only a rate under 35% of the peak
 | Narrow windows at all times | They cost wake-ups, and were not tried on a real network. A job that runs alone is left as it was |
 | Each node deciding from its own small jobs | One node with wide windows fills its senders' queues. So the leader tells all, in its replies to heartbeats |
 
+Narrowing starts once a job of under 2 s has run beside a longer one. It takes about a second to begin, and lasts until 30 s after the last such job. It does not apply between nodes that are over 1 ms apart.
+
 ## What is left
 
 **The target of 1.5 times is missed.** Alone, those jobs' p95 was 46 ms, so it is 2.3 times beside one job and 3.3 beside four. The two runs of the chosen row kept their files in memory.

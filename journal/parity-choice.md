@@ -118,3 +118,20 @@ A quota is charged a third of what a version takes on all disks. A job that asks
 the catalog admits it before anything is measured. Rims are not charged, since nodes add and drop them unasked.
 
 `halocline protect` is an ordinary job with no steps, so it has the votes, the commit and the checks of any other.
+
+## The price of parity
+
+These figures are from single runs on [the rig](../benchmarks/README.md#the-rig): 12 nodes, disks and links of 40 MB/s, no page cache, and an output of which one copy is 1.3 GB.
+
+| The output has | Copies | Parity |
+|---|---|---|
+| Disk, in copies | 3 | 1.44 |
+| The cumsum that writes it | 11.4 s | 8.2 s |
+| A later cumsum of all of it | 11.5 s | 8.5 s |
+| A later mean of all of it, over time | 6.8 s | 10.0 s |
+| Small jobs on it, median: alone; beside large jobs | 152 ms; 218 ms | 254 ms; 627 ms |
+| Reads of 1 MiB by eight clients, median: scattered; all of one box | 164 ms; 176 ms | 147 ms; 319 ms |
+| The scattered reads with two nodes down | 160 ms | 441 ms |
+| Repair of two nodes; the copies of the output that it sends | 7 s; 0.53 | 20 s; 1.83 |
+| Sets of three nodes whose loss at once is fatal, of the 220 in 12 nodes | 48 | 220 |
+| The same, of the 2,024 in 24 nodes | 96 | 440 |

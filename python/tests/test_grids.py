@@ -11,7 +11,7 @@ from manual import blocks, chapter
 from needs import NEWEST
 from support import fresh
 
-PERIODIC, _, TRIPOLAR, FACES, FILTER = (code for _, code in blocks(chapter(6)))
+PERIODIC, *_, TRIPOLAR, FACES, FILTER = (code for _, code in blocks(chapter(6)))
 RNG = np.random.default_rng(8)
 CUBE = {
     0: {"X": ((3, "X", False), (1, "X", False)), "Y": ((4, "Y", False), (5, "Y", False))},

@@ -9,6 +9,7 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pytest
 import xarray as xr
 
@@ -32,9 +33,12 @@ class Reader:
         self.cells = 0
 
     def read(self, text: str) -> None:
-        """A block of text is the output of the block before it, or the error that it raises."""
+        """A block of text is the output of the block before it, or the error that it raises.
+
+        A block of `output` is from some other run.
+        """
         for (language, code), (after, shown) in pairwise([*blocks(text), ("", "")]):
-            if language == "text":
+            if language in ("text", "output"):
                 continue
             try:
                 output = {"python": self.python, "sh": self.shell}[language](code)
@@ -95,6 +99,14 @@ def check_calculations(reader: Reader) -> None:
     assert abs(reader.value("laplacian.mean()")) < 0.001
 
 
+def check_isotherms(reader: Reader) -> None:
+    place = 'sel(time="2015-05-01", lat=20, lon=0)'
+    profile, found = reader.value(f"temp.{place}")[::-1], reader.value(f"isotherms.{place}")
+    due = np.interp([20, 22], profile, profile.depth, left=np.nan)
+    assert np.isfinite(due).any()
+    np.testing.assert_allclose(found, due, 1e-5)
+
+
 def check_the_night(reader: Reader) -> None:
     reader.same('client["sst"][-1:]', "tonight")
     reader.same('client["sst"].sel(time=final.time)', "final")
@@ -115,7 +127,8 @@ def test_the_guide(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("MPLBACKEND", "agg")
     if binary := os.environ.get("HALOCLINE_BIN"):
         monkeypatch.setenv("PATH", str(Path(binary).parent), prepend=os.pathsep)
-    checks = {4: check_selections, 5: check_calculations, 8: check_the_night, 9: check_results}
+    checks = {4: check_selections, 5: check_calculations, 6: check_isotherms}
+    checks |= {8: check_the_night, 9: check_results}
     reader = Reader()
     with started(tmp_path / "lab"):
         for number in range(1, 11):

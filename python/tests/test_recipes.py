@@ -15,7 +15,7 @@ from manual import DOCS, example, python_of
 from needs import NEWEST
 
 PAGE = (DOCS / "recipes.md").read_text()
-MEANS = example(5, "global_mean =")
+MEANS = example(5, "global_mean =") + example(5, "nino =")
 FROM_THE_GUIDE = MEANS + example(4, "atlantic =") + example(5, "fit =") + example(6, "finer =")
 
 
@@ -68,7 +68,7 @@ def write_weights(path: Path) -> None:
 def as_typed(data: dict[str, Any]) -> dict[str, Any]:
     """The results of the page's first sections, which xarray runs as they are."""
     names = data | {"np": np, "xr": xr, "halocline": xr}
-    first = MEANS + python_of(PAGE[PAGE.index("## Indices") : PAGE.index("## Spells")])
+    first = MEANS + python_of(PAGE[PAGE.index("## Seasons\n") : PAGE.index("## Spells")])
     # Halocline's sums keep land missing.
     code = re.sub(r"\.sum\(([^()]*)\)", r".sum(\1, min_count=1)", first).replace("(, ", "(")
     exec(code, names)
