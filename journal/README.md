@@ -113,6 +113,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [The bad hour](bad-hour.md) | A lab's work under every kind of fault |
 | [Sick machines](slow-nodes.md) | A node's disk and cores are compared with its peers' |
 | [One scheduler](scheduler.md) | Work goes to the node that would finish it soonest, and the late node does it last |
+| [The rules for relief](relief-rules.md) | The thresholds by which work moved off a slow node, at one commit |
 | [Sick machines beside stripes](sick-stripes.md) | Losers are stopped, slow nodes get trials, and links are judged |
 | [Restarts during a job with parity](restarts-in-stripes.md) | A long stage waits for a node, and a keeper goes on from its rows |
 | [Queues on the links](link-queues.md) | Receivers narrow their windows while small jobs are about |

@@ -181,6 +181,8 @@ def histogram(
 
     As in xhistogram, `bins` has the edges for each array, and all dimensions go unless some are
     given. A bin has its lower edge, and the last has both.
+
+    >>> plan = halocline.histogram(sst, bins=np.arange(5), dim=["time"])
     """
     plan = next((it._itself for it in (*arrays, weights) if isinstance(it, Builder)), None)
     edges = [bins] if len(arrays) == 1 and np.ndim(bins) < 2 else bins

@@ -24,6 +24,8 @@ class Seams:
     Make one with `periodic`, `tripolar` or `faces`, and pass it as `seams=`. A dimension may be
     given as several names, such as `["xt", "xu"]`, of which each array has one. If a selection has
     cut a dimension that has a seam, `sizes` must give its length.
+
+    >>> plan = sst.diff("lon", seams=halocline.Seams.periodic("lon"))
     """
 
     _description: Mapping[str, Any]

@@ -15,7 +15,11 @@ from .plan import Plan
 
 
 class Array(Plan):
-    """One version of an array. It never changes, even when its name is written again."""
+    """One version of an array. It never changes, even when its name is written again.
+
+    >>> sst = client["sst"]
+    >>> same = client[f"{sst.name}@{sst.version}"]
+    """
 
     def __init__(self, session: Session, stored: Json, is_numbered: bool = False) -> None:
         super().__init__(session, Step.open(stored, is_numbered))

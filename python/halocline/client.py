@@ -37,6 +37,9 @@ def connect(
 ) -> "Client":
     """Connects to a cluster, and learns of other nodes.
 
+    >>> client = halocline.connect("./lab")
+    >>> sst = client["sst"]
+
     Args:
         cluster: A folder made by `halocline up`, or nodes' URLs with commas between. Else
             `HALOCLINE_CLUSTER`.
@@ -120,7 +123,10 @@ class Client(AccessCalls, Space):
         return other
 
     def latest(self, name: str) -> Latest:
-        """The version of an array that is current whenever a plan runs. Use it for `save`."""
+        """The version of an array that is current whenever a plan runs. Use it for `save`.
+
+        >>> client.latest("sst").tail(time=7).mean("time").save("week.json")
+        """
         return open_latest(self._session, name)
 
     def __getitem__(self, name: str) -> Array:
@@ -176,6 +182,9 @@ class Client(AccessCalls, Space):
         """Stores `values` as the next version of `name`.
 
         After an error nothing is stored, unless the error says that the job may have committed.
+
+        >>> ones = client.put("ones", np.ones((3, 2)), dims=["time", "lat"])
+        >>> ones = client.put("ones", np.ones((1, 2)), append_dim="time")
 
         Args:
             name: The array's name.
@@ -329,6 +338,8 @@ class Client(AccessCalls, Space):
 
         `shape` is like `{"time": 640, "lat": 512, "lon": 1024}`. Without `overwrite`, it refuses
         to replace an imported or uploaded array.
+
+        >>> test = client.generate("test", {"time": 64, "lat": 32, "lon": 64})
         """
         dims, lengths = list(shape), list(shape.values())
         request = {"request_id": request_id(), "output": name, "dims": dims, "shape": lengths}

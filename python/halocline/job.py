@@ -22,7 +22,11 @@ State = Literal["running", "committed", "failed", "cancelled"]
 
 
 class Job(ReadOnly):
-    """A job that the cluster has recorded. It goes on if this process ends."""
+    """A job that the cluster has recorded. It goes on if this process ends.
+
+    >>> job = sst.cummax("time").submit("record")
+    >>> record = client.job(job.id).result(timeout=600)
+    """
 
     def __init__(
         self, session: Session, record: Json, again: Callable[[str], Json] | None = None

@@ -57,6 +57,10 @@ class Plan(
     """A calculation on stored arrays. Nothing runs until `submit` or `compute`.
 
     Each method and operator returns a new plan. A plan that only selects can also be read at once.
+
+    >>> months = sst.groupby("time.month")
+    >>> anomaly = months - months.mean()
+    >>> anomaly.isel(time=-1).compute()
     """
 
     @property
@@ -223,6 +227,8 @@ class Plan(
         even one that it reads. With `trust_checks_within="7d"`, it shares earlier tiles unread if
         they were written or checked so lately. `protect` says whether the result survives the loss
         of two nodes by `"copies"` or by `"parity"`. With `"auto"`, the cluster chooses.
+
+        >>> heat = sst.cumsum("time").submit("heat", ttl="7d").result()
         """
         if not isinstance(output, str):
             raise Invalid(f"submit needs a name, not {output!r:.40}; or use compute()")
@@ -236,7 +242,10 @@ class Plan(
         )
 
     def compute(self) -> xr.DataArray:
-        """Runs the plan, and returns a small result in memory. Nothing stays on the cluster."""
+        """Runs the plan, and returns a small result in memory. Nothing stays on the cluster.
+
+        >>> series = sst.mean(["lat", "lon"]).compute()
+        """
         with ExitStack() as stack:
             return self._computed(stack)
 
@@ -284,6 +293,8 @@ class Plan(
 
     def to_xarray(self, chunks: Any = None, decode_times: bool = True) -> xr.DataArray:
         """A lazy DataArray with coordinates and attributes. It reads only what is indexed.
+
+        >>> last_day = sst.to_xarray().isel(time=-1).load()
 
         Args:
             chunks: Makes it a Dask array, as in `xarray.open_dataset`. `{}` takes the chunks that

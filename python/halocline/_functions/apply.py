@@ -42,6 +42,10 @@ def apply_ufunc(
     It gives a plan, or a tuple of plans if `output_core_dims` lists several outputs. The function
     is read now, with its globals and `kwargs`, and `Unsupported` names any line of it that the
     cluster cannot run. The options for Dask are ignored, apart from the types and sizes of outputs.
+
+    >>> def spread(series):
+    ...     return np.nanmax(series) - np.nanmin(series)
+    >>> plan = halocline.apply_ufunc(spread, sst, input_core_dims=[["time"]], vectorize=True)
     """
     if join != "exact":
         raise Invalid('coordinates must agree, so apply_ufunc takes only join="exact"')

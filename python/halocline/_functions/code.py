@@ -1,4 +1,4 @@
-"""A program while it is being written. `docs/operations/programs.md` defines its parts."""
+"""A program while it is being written. `docs/internals/programs.md` defines its parts."""
 
 from __future__ import annotations
 

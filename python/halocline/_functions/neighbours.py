@@ -32,6 +32,8 @@ def map_window(
 ) -> Any:
     """Runs a Python function on the cells around each cell, on the cluster.
 
+    >>> plan = halocline.map_window(np.nanmedian, sst, window={"lat": 3, "lon": 3})
+
     Args:
         func: It gets a window of each array, as floats, and returns a number. If it returns a
             tuple, the call gives a tuple of plans.

@@ -29,6 +29,10 @@ def recur(
 ) -> Any:
     """Runs `state = step(state, *cells)` along a dimension, and gives the state after each step.
 
+    >>> def stress(before, today):
+    ...     return 0.9 * before + max(today - 3, 0)
+    >>> plan = halocline.recur(stress, sst.fillna(0), dim="time", init=0.0)
+
     Args:
         step: It gets the states, and then a cell of each argument. It returns the new states,
             and perhaps further numbers. With several results, the call gives a tuple of plans.
