@@ -16,11 +16,11 @@ import xarray as xr
 import halocline
 from conftest import started
 from manual import DOCS, blocks, chapter
-from needs import NEWEST
 
 
 def words(text: str) -> list[str]:
     """Without the sizes, times and counts, which vary from run to run."""
+    text = re.sub(r", reusing \d+ of \d+ chunks", "", text)
     return re.sub(r"[\d.]+( [kM]?B)?", "0", text).split()
 
 
@@ -120,7 +120,6 @@ def check_results(reader: Reader) -> None:
     reader.same('xr.load_dataarray("2015.nc")', 'heat.sel(time="2015")')
 
 
-@NEWEST
 def test_the_guide(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     """It leaves the guide's pictures in `tmp_path`. Use `--basetemp` to find them."""
     monkeypatch.chdir(tmp_path)
