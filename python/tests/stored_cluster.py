@@ -25,7 +25,7 @@ from support import lengthen_log, sea, write_series
 ARCHIVES = Path(__file__).parent / "stored"
 #: Voters find each other by address, so a stored cluster keeps its ports. Those of a new one start
 #: here. Give each release others, so that their tests need not wait for each other.
-PORT = 25491
+PORT = 22511
 NODES = 5
 
 

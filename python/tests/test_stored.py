@@ -9,11 +9,14 @@ from pathlib import Path
 import numpy as np
 import pytest
 import xarray as xr
+from numpy.typing import NDArray
 
 import halocline
 import stored_outside
 import stored_parity
+import stored_patches
 import stored_seal
+import stored_steps
 from careless_bucket import careless
 from conftest import Cluster
 from servers import Servers
@@ -181,6 +184,48 @@ def test_stored_parity_does_without_two_nodes_folders(name: str, tmp_path: Path)
             cluster.run("up")
             settle(cluster)
             assert_striped(client)
+
+
+@releases("patches")
+def test_an_array_in_patches_is_read_and_smoothed(name: str, tmp_path: Path) -> None:
+    def assert_scaled(array: halocline.Array, cells: NDArray[np.float64]) -> None:
+        for day, scale in zip(array.read(), stored_patches.SCALES, strict=True):
+            assert np.array_equal(day, cells * scale, equal_nan=True)
+
+    unpack(ARCHIVES / "patches" / name, tmp_path)
+    with running(tmp_path / "lab") as cluster, halocline.connect(cluster.dir) as client:
+        assert_scaled(sst := client["sst"], stored_patches.MAP)
+        found = sst.verify()
+        assert found["copies_good"] == 3 * found["bricks"] > 0
+        job = sst.smooth(("lat", "lon")).submit("softer")
+        assert_scaled(job.result(), smoothed(stored_patches.MAP))
+        assert job.stats["halos_from_rims"] > 0
+        assert not any(node["suspicion"] for node in client.status()["nodes"])
+    assert not any("damaged" in log.read_text() for log in cluster.dir.glob("*.log"))
+
+
+@releases("steps")
+def test_stored_functions_seams_and_lists_go_on(name: str, tmp_path: Path) -> None:
+    unpack(ARCHIVES / "steps" / name, tmp_path)
+    jobs = json.loads((tmp_path / "jobs.json").read_text())
+    whole, nights, recipes = stored_steps.SEA, stored_steps.DAYS, stored_steps.RECIPES
+    sources = [(whole[: nights[-1]], recipes), (stored_steps.LONG, stored_steps.WITH_LISTS)]
+    with running(tmp_path / "lab") as cluster, halocline.connect(cluster.dir) as client:
+        for source, unfinished in sources:
+            for output, recipe in unfinished.items():
+                found = client.job(jobs[f"running-{output}"]).result(timeout=300).to_xarray()
+                due = recipe.expected(levelled(source, stored_steps.LEVELLED))
+                xr.testing.assert_allclose(found.load(), due, rtol=0, atol=1e-9)
+
+        client.put("sst", whole[nights[-1] :], append_dim="time")
+        for output in recipes:
+            cluster.run("run", tmp_path / f"{output}.json", output)
+        settle(cluster)
+        for version, days in enumerate([*nights, len(whole)], start=1):
+            for output, recipe in recipes.items():
+                assert_whole(client[f"{output}@{version}"], recipe.expected(whole[:days]))
+        assert not any(node["suspicion"] for node in client.status()["nodes"])
+    assert not any("damaged" in log.read_text() for log in cluster.dir.glob("*.log"))
 
 
 @releases("sealed")
