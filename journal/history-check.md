@@ -341,7 +341,7 @@ A node now refuses to conclude such a total, and another is asked. A script make
 | `a_long_scan_reads_each_total_once_...` | Unchanged. It failed rightly under load, and [the product is fixed](bugs/long-scan-made-totals-again.md) |
 | `patience.rs`, since 985bb77 | As strict. Its one old test keeps its 900 s, its period, its cluster and both assertions, and four tests are new |
 | `seeds.rs`, since 985bb77 | As strict. The old seeds draw the same clusters and kinds of fault, and their audit now decodes stripes too. Seed 1616 had gone with its expected failure, and must now pass |
-| `a_striped_source_is_relayed_by_its_holders` (b61d564) | It had lost its bound on traffic. `its_holders_relay_it_twice_and_no_more` holds a larger array to the same 2.5 sources, and sends 2.16 |
+| `a_striped_source_is_supplied_by_its_holders` (b61d564) | It had lost its bound on traffic. `its_holders_send_it_twice_and_no_more` holds a larger array to the same 2.5 sources, and sends 2.16 |
 | The second decoder, on tripled places (d38b453) | It took any three replicas for three nodes. Each place must now be on exactly one node, or on three different ones |
 
 ## Tests that failed by chance

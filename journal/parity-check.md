@@ -63,7 +63,7 @@ These are the changes from 40464995 to 724118db. Those that only add cases, or f
 |---|---|---|
 | `catalog/src/state/tests/sets.rs`, `catalog/src/tests/losses.rs` | A returning replica is `Filling`, not `Former` | As strict. Both still demand one exact state that is not settled, and the first still demands that the node is a source. Neither could see the rot above |
 | `sim/tests/scripts/stripes.rs`, `striped` | At least 14 striped shards, in place of 5 stripes | Stricter, since a stripe on seven nodes has at most three |
-| The same file, `a_striped_source_is_relayed_by_its_holders` | No borrowed tiles, in place of a bound on all bytes sent | Stricter on borrowing. **Weaker on traffic,** since a tile that is relayed twice now passes. It guards speed only |
+| The same file, `a_striped_source_is_supplied_by_its_holders` | No borrowed tiles, in place of a bound on all bytes sent | Stricter on borrowing. **Weaker on traffic,** since a tile that is relayed twice now passes. It guards speed only |
 | `sim/tests/seeds.rs`, several disks | Four seeds of each of three kinds, in place of twelve of one | Wider, but **eight seeds were dropped.** All twelve passed when run for this check |
 | `sim/src/audit.rs` | `disks`, `.disks`, `probe` and `epoch-*` may outlast the last purge; stripes are decoded | Stricter on stripes. **A little weaker on leaks,** since those names are excused on a node with one disk too |
 | `sim/src/faults.rs`, `nemesis.rs`, `rot.rs` | A fault strikes some of a node's drives. A node is emptied if it refuses another node's old disk, and restarted at the end if it lacks a disk | As strict. With one drive the draws are the same, and the excuses cannot apply |

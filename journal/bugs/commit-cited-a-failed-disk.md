@@ -6,6 +6,6 @@
 
 **Fix.** [`Custody`](substitutes-crowded-a-rack.md) admits only nodes that the leader hears. The tally counts every shard again when the members change, and the leader checks the commit against its own, newer view.
 
-**Tests.** `a_finished_shard_gets_another_copy_if_a_holder_is_missed_or_reserved` in the tally's tests, and `a_commit_that_cites_a_silent_node_is_refused` in the catalog's.
+**Tests.** `a_finished_shard_gets_another_copy_if_a_storer_is_missed_or_reserved` in the tally's tests, and `a_commit_that_cites_a_silent_node_is_refused` in the catalog's.
 
 **Cost.** A node whose heartbeats are only late gets substitutes, and its stripes give way to copies. A stage that has a silent node begins with one read of the catalog. It was not timed.

@@ -9,6 +9,6 @@ Reserved nodes got their full share of outputs, so stopping two could leave a st
 
 **Not chosen.** Holding a drain for every job that was running when it began would make it wait for jobs that never touch the node. Refusing every draining node would make the next append copy all of that node's share at once.
 
-**Tests.** `a_node_that_has_been_drained_meanwhile_gets_no_part_of_a_version` in the catalog, and `a_finished_shard_gets_another_copy_if_a_holder_is_missed_or_reserved` in the tally.
+**Tests.** `a_node_that_has_been_drained_meanwhile_gets_no_part_of_a_version` in the catalog, and `a_finished_shard_gets_another_copy_if_a_storer_is_missed_or_reserved` in the tally.
 
 **Cost.** A reservation dissolves the stripes that are being made on its node, and a reserved replica's shards are copied to a substitute even while it runs. It was not timed.

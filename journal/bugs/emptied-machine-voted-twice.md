@@ -23,7 +23,7 @@ Spans on a line that meet in pairs all meet, so that is the same as comparing ea
 A voter hears of a registration up to a heartbeat late, so the asker raises the span to the stamp that it knew when it asked. Later reports extend a span, so a live node's vote counts beside a newcomer's.
 A witness that voted before another had started is asked again if nobody else is left.
 
-**Tests.** `a_wrong_replica_that_is_emptied_after_its_vote_does_not_vote_again` in the simulator, and `votes_add_up_only_if_their_voters_ran_at_one_moment`.
+**Tests.** `a_wrong_replica_that_is_emptied_after_its_vote_does_not_vote_again` in the simulator, and `votes_add_up_only_if_their_nodes_ran_at_one_moment`.
 
 **Wrong guess.** The first test slowed the further nodes' disks, and passed without the fix: the emptied machine did not vote before them. They are now full until it has.
 

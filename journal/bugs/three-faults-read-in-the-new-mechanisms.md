@@ -5,7 +5,7 @@ A reviewer who wrote none of it found these by reading. None was shown on real p
 | Fault | Cause | Fix and test |
 |---|---|---|
 | A node with less memory than its peers would be named for miscalculating, and drained | It refused a brick as invalid, and a refusal that others outvote counts as wrong arithmetic | A refusal for memory is left out. It is known by its remedy's words, since a new field in errors would change the catalog's records. `a_node_with_too_little_memory_has_not_miscalculated` |
-| A stretch could stay in the cache, outside any bound | One that was read for voters in step could never be pushed out, even once only other readers wanted it | It can be once no voter in step awaits it. `a_stretch_can_be_pushed_out_once_the_voters_in_step_have_had_it` |
+| A stretch could stay in the cache, outside any bound | One that was read for voters in step could never be pushed out, even once only other readers wanted it | It can be once no voter in step awaits it. `a_stretch_can_be_pushed_out_once_the_sharers_in_step_have_had_it` |
 | A new coordinator took the longest list of finished stages from any one worker | Its length was not checked | A list that is too long is ignored. There is no test |
 
 The same reviewer found two tests looser. The refusal of an evicted stretch is tested again, and so are the times of repeated jobs beside a slow disk, with their old bounds.

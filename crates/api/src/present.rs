@@ -142,7 +142,8 @@ pub async fn job_aside(record: catalog::Job, progress: halocline_engine::Progres
 
 /// A job, and how far it has come.
 pub fn job(job: catalog::Job, progress: halocline_engine::Progress) -> Result<Job> {
-    let halocline_engine::Progress { stage, stages, bricks_done, bricks_total, place } = progress;
+    let halocline_engine::Progress { stage, stages, bricks_done, bricks_total, position } =
+        progress;
     let mut shown = Job {
         id: job.id.0,
         state: JobState::Running,
@@ -152,7 +153,7 @@ pub fn job(job: catalog::Job, progress: halocline_engine::Progress) -> Result<Jo
         submitted_ms: job.submitted_ms,
         ended_ms: job.ended_ms,
         coordinator: job.coordinator.map(|peer| node_url(&peer.addr)),
-        progress: Progress { stage, stages, bricks_done, bricks_total, place },
+        progress: Progress { stage, stages, bricks_done, bricks_total, place: position },
         stats: Stats { seconds: job.stats.seconds, counts: job.stats.counts },
         protection: job.stats.protection,
         result: None,

@@ -120,7 +120,7 @@ counters! {
     JobMillis = "job_ms", Sum, Never;
     /// The part of the bytes read that served only to check earlier work before it was shared.
     BytesChecked = "bytes_checked", Sum, IfCounted;
-    /// The part of the bytes sent that was tiles which one voter had read for another.
+    /// The part of the bytes sent that was tiles which one worker had read for another.
     SharedBytesSent = "shared_bytes_sent", Sum, IfCounted;
     /// Halos that were given out from a rim.
     HalosFromRims = "halos_from_rims", Sum, IfCounted;

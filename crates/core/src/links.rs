@@ -9,7 +9,7 @@ pub enum Links {
     Slow,
     /// Neither is far dearer.
     Middling,
-    /// A voter is as well sent its cells as it is reading them.
+    /// A worker is as well sent its cells as it is reading them.
     Fast,
 }
 

@@ -1,4 +1,4 @@
-//! The stencils whose voters make their own *margins* from stored tiles, and so exchange no halos.
+//! The stencils whose workers make their own *margins* from stored tiles, and so exchange no halos.
 
 use std::collections::BTreeSet;
 
@@ -42,7 +42,7 @@ impl Stencil {
 }
 
 impl Formula {
-    /// Whether an operator is a stencil whose voters make their own margins. Its input must need no
+    /// Whether an operator is a stencil whose workers make their own margins. Its input must need no
     /// exchange. If that is all gathered, a neighbour's replicas are no nearer to it than any other node.
     pub fn makes_own_margins(&self, operator: usize, layout: &Layout) -> bool {
         let Action::Stencil(stencil) = &self.operators[operator].action else { return false };

@@ -39,13 +39,13 @@ impl Rim {
     pub const HASHES_PERCENT: u32 = 2;
 
     /// The most that the replica which keeps a rim's cells adds to its copy.
-    pub fn keepers_percent(copies: u32) -> u32 {
+    pub fn authors_percent(copies: u32) -> u32 {
         (Self::MOST_PERCENT - Self::HASHES_PERCENT) * copies + Self::HASHES_PERCENT
     }
 
     /// The rim that is stored with each of an array's bricks. None if it is too thick to be worth that.
     pub fn stored(layout: &Layout, copies: u32) -> Option<Self> {
-        let (rim, most) = (Self::of(layout), u64::from(Self::keepers_percent(copies)) * PERCENT);
+        let (rim, most) = (Self::of(layout), u64::from(Self::authors_percent(copies)) * PERCENT);
         (!rim.0.is_empty() && rim.bytes(layout, 100 * PERCENT) <= most).then_some(rim)
     }
 

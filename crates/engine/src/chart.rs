@@ -54,8 +54,8 @@ impl Shown {
             *longest = longest.div_ceil(2);
         }
         let brick = |mut point: Vec<u64>| {
-            for (axis, place) in point.iter_mut().enumerate() {
-                *place = all.0[axis].start + *place * all.len(axis) / shape[axis];
+            for (axis, position) in point.iter_mut().enumerate() {
+                *position = all.0[axis].start + *position * all.len(axis) / shape[axis];
             }
             layout.brick_at(&point)
         };
@@ -71,8 +71,8 @@ impl Chart {
         reports: impl Iterator<Item = (u16, Phase)>,
     ) -> Self {
         let mut tallies = vec![(0, Phase::Queued); shown.bricks.len()];
-        for (place, phase) in reports {
-            if let Some((stored, latest)) = tallies.get_mut(usize::from(place)) {
+        for (position, phase) in reports {
+            if let Some((stored, latest)) = tallies.get_mut(usize::from(position)) {
                 *stored += u32::from(matches!(phase, Phase::Reused | Phase::Done));
                 *latest = phase.max(*latest);
             }

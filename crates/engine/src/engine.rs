@@ -135,8 +135,8 @@ impl Engine {
     /// About what a version's rims take on all disks, once it has them. None if it never will.
     pub fn rim_bytes(&self, version: &Version) -> Option<u64> {
         let (layout, copies) = (&version.layout, u64::from(self.local.catalog.copies()));
-        let keepers = if self.local.all_keep_rims(layout) { copies } else { 1 };
-        Some(self.local.rim_of(layout)?.bytes(layout, version.stored_bytes) * keepers)
+        let stored_copies = if self.local.all_keep_rims(layout) { copies } else { 1 };
+        Some(self.local.rim_of(layout)?.bytes(layout, version.stored_bytes) * stored_copies)
     }
 
     /// Waits for room for a client's upload or read.
@@ -149,7 +149,7 @@ impl Engine {
         self.local.memory.clients.is_wanted()
     }
 
-    /// The memory for a step of answering a request. Its holders may wait for steps with higher numbers.
+    /// The memory for a step of answering a request. Its owners may wait for steps with higher numbers.
     pub fn request_memory(&self, step: u8) -> MemoryUse {
         self.local.memory.request_step(step)
     }

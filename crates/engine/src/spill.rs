@@ -59,7 +59,7 @@ impl Spill {
         self.append(bytes).await.map(drop)
     }
 
-    /// Adds bytes at the end, and gives their pieces' places in the queue.
+    /// Adds bytes at the end, and gives their pieces' positions in the queue.
     pub(crate) async fn append(&mut self, bytes: &[u8]) -> Result<Range<usize>> {
         let first = self.pieces.len();
         for piece in bytes.chunks(Self::PIECE_BYTES).map(<[u8]>::to_vec) {
@@ -77,11 +77,11 @@ impl Spill {
         self.read_piece(piece).await.map(Some)
     }
 
-    /// The bytes of the pieces at these places, which stay in the queue.
-    pub(crate) async fn read(&self, places: Range<usize>) -> Result<Vec<u8>> {
+    /// The bytes of the pieces at these positions, which stay in the queue.
+    pub(crate) async fn read(&self, positions: Range<usize>) -> Result<Vec<u8>> {
         let mut bytes = Vec::new();
-        for place in places {
-            bytes.extend(self.read_piece(self.pieces[place]).await?);
+        for position in positions {
+            bytes.extend(self.read_piece(self.pieces[position]).await?);
         }
         Ok(bytes)
     }

@@ -128,10 +128,10 @@ impl Witnesses {
         let canvass = Canvass { catalog, peers, account, suspects: &suspects, panel, max_wait };
         let own = own.map_ok(|(value, hash)| ((value, hash), hash));
         let ((value, hash), Outcome { ballot, agreed }) = canvass.hold(own).await?;
-        *self.latest.lock() = ballot.voters().collect();
+        *self.latest.lock() = ballot.nodes().collect();
         let Some(agreed) = agreed else {
             let message = format!("nodes differ on {what}, and no majority settled it");
-            tracing::error!(voters = ?Vec::from_iter(ballot.voters()), "{message}");
+            tracing::error!(nodes = ?Vec::from_iter(ballot.nodes()), "{message}");
             return Err(error!(Unavailable, "{message}; check their hardware"));
         };
         // A witness reads a request by another path. If this node finds what the others did when it

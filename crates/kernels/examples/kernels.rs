@@ -46,7 +46,7 @@ fn main() {
     passes();
 }
 
-/// All that a voter does to the tiles of the main job, in lanes from pole to pole.
+/// All that a worker does to the tiles of the main job, in lanes from pole to pole.
 fn passes() {
     const STEPS: u64 = 256;
     for field in [Field::Ocean, Field::Simple] {

@@ -54,7 +54,7 @@ pub struct Setting {
     pub copies: u32,
     /// None unless they have been timed, which pays only if the plan [depends on them](Calculation::depends_on_links).
     pub links: Option<Links>,
-    /// The sources that have parity, and so are on the disk of only one of their voters.
+    /// The sources that have parity, and so are on the disk of only one of their workers.
     pub striped: BTreeSet<usize>,
 }
 

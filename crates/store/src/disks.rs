@@ -24,11 +24,11 @@ impl Store {
     pub fn keep_in_line(&self, shard: ShardId, lineage_keys: impl IntoIterator<Item = u64>) {
         let mut counts = BTreeMap::<_, usize>::new();
         let keys = lineage_keys.into_iter().take(SAMPLED_BRICKS);
-        for (_, holder) in keys.filter_map(|key| self.neighbours(key, shard).first().copied()) {
-            *counts.entry(holder).or_default() += 1;
+        for (_, folder) in keys.filter_map(|key| self.neighbours(key, shard).first().copied()) {
+            *counts.entry(folder).or_default() += 1;
         }
-        if let Some((holder, _)) = counts.into_iter().max_by_key(|&(_, count)| count) {
-            self.keep_beside(shard, holder);
+        if let Some((folder, _)) = counts.into_iter().max_by_key(|&(_, count)| count) {
+            self.keep_beside(shard, folder);
         }
     }
 

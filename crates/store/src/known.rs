@@ -47,7 +47,7 @@ impl Known {
         later.or(self.by_cache_key.first()).copied()
     }
 
-    pub fn holder(&self, entry: Entry) -> Option<(Entry, ShardId)> {
+    pub fn locate(&self, entry: Entry) -> Option<(Entry, ShardId)> {
         let same = self.by_cache_key.range((entry, FIRST_SHARD)..).next();
         // All uploaded bricks have one cache key, and so are too many to look through.
         let is_computed = entry.key.cache_key != Digest::default();

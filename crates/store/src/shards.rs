@@ -130,8 +130,8 @@ impl Store {
 
     /// A shard that has this brick with no known damage, and the entry that it has it under, which
     /// may be of another lineage. It does not block.
-    pub fn holder(&self, entry: Entry) -> Option<(Entry, ShardId)> {
-        self.bricks.lock().holder(entry)
+    pub fn locate(&self, entry: Entry) -> Option<(Entry, ShardId)> {
+        self.bricks.lock().locate(entry)
     }
 
     /// The newest brick with this [`Key::cache_key`](crate::Key), in any shard. It does not block.

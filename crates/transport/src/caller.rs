@@ -37,11 +37,11 @@ const JUST_HEARD: Duration = Duration::from_secs(2);
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Route {
     addr: String,
-    lane: Lane,
+    traffic: Traffic,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Lane {
+enum Traffic {
     /// At both ends it runs on the catalog's runtime, and its packets go ahead of all others.
     Urgent,
     Short,
@@ -74,13 +74,13 @@ impl Pool {
     ) -> Result<Bytes> {
         let size = request.len();
         ensure!(size <= MESSAGE_BYTES, Unavailable, "a message of {size} bytes is too large");
-        let lane = match channel {
-            Channel::Bulk => Lane::Bulk,
-            _ if channel.is_urgent(size) => Lane::Urgent,
-            _ if size > FRAME_BYTES => Lane::Long,
-            _ => Lane::Short,
+        let traffic = match channel {
+            Channel::Bulk => Traffic::Bulk,
+            _ if channel.is_urgent(size) => Traffic::Urgent,
+            _ if size > FRAME_BYTES => Traffic::Long,
+            _ => Traffic::Short,
         };
-        let route = Route { addr, lane };
+        let route = Route { addr, traffic };
         let connection = self.connection(&route);
         // An old connection may have died unnoticed while the peer is well, so a call that fails on
         // one is tried once more, on a new connection.
@@ -94,19 +94,20 @@ impl Pool {
 
     pub fn last_heard(&self, addr: &str) -> Option<Instant> {
         let connections = self.connections.lock();
-        let heard = |lane| {
-            let connection = connections.get(&Route { addr: addr.to_owned(), lane })?;
+        let heard = |traffic| {
+            let connection = connections.get(&Route { addr: addr.to_owned(), traffic })?;
             connection.link.last_heard()
         };
-        [Lane::Urgent, Lane::Short, Lane::Long].into_iter().filter_map(heard).max()
+        [Traffic::Urgent, Traffic::Short, Traffic::Long].into_iter().filter_map(heard).max()
     }
 
     /// A bulk connection that has stalled, although its peer is heard on another, counts as a reply
     /// that crawls. A path that drops only large packets shows in no other way.
     pub fn inflows(&self) -> BTreeMap<String, Inflow> {
         let connections = self.connections.lock();
-        let stalled =
-            connections.iter().filter(|(to, it)| to.lane == Lane::Bulk && it.link.has_stalled());
+        let stalled = connections
+            .iter()
+            .filter(|(to, it)| to.traffic == Traffic::Bulk && it.link.has_stalled());
         let stalled = Vec::from_iter(stalled.map(|(to, _)| to.addr.clone()));
         drop(connections);
         let is_heard =
@@ -130,8 +131,8 @@ impl Pool {
         });
         connections.insert(route.clone(), connection.clone());
         let keeping = self.clone().keep(route.clone(), connection.clone());
-        match route.lane {
-            Lane::Urgent => self.catalog_runtime.spawn(keeping),
+        match route.traffic {
+            Traffic::Urgent => self.catalog_runtime.spawn(keeping),
             _ => tokio::spawn(keeping),
         };
         connection
@@ -173,11 +174,11 @@ impl Connection {
         let port = socket.peer_addr()?;
         socket.set_nodelay(true)?;
         socket::tune(&socket, round_trip);
-        if route.lane == Lane::Urgent {
+        if route.traffic == Traffic::Urgent {
             socket::expedite(&socket);
         }
         let mut window = socket::Window::of(&socket);
-        let mut inlet = (route.lane == Lane::Bulk).then(|| intake.inlet());
+        let mut inlet = (route.traffic == Traffic::Bulk).then(|| intake.inlet());
         let mut awaited_since = None;
         let meter = |bytes, is_arriving| {
             if let Some(inlet) = &mut inlet {
@@ -188,7 +189,7 @@ impl Connection {
             }
         };
         let mut stream = timeout(HANDSHAKE, tls.connect(socket)).await??;
-        stream.write_u8((route.lane == Lane::Urgent).into()).await?;
+        stream.write_u8((route.traffic == Traffic::Urgent).into()).await?;
         self.established.store(true, Relaxed);
         tokio::select! {
             cause = self.link.run_metered(stream, IDLE, |it| self.receive(it), meter) => Ok(cause),

@@ -33,13 +33,13 @@ impl Catalog {
         }
     }
 
-    /// The holders of some drafts that do not answer for their copies now. The leader would take a
+    /// The storers of some drafts that do not answer for their copies now. The leader would take a
     /// second or more to miss them. This node makes the calls, since there may be hundreds.
-    pub(super) async fn missing_holders(&self, drafts: &[String]) -> Result<BTreeSet<NodeId>> {
-        let holders = self.read(read::DraftHolders { drafts: drafts.into() }).await?;
+    pub(super) async fn missing_storers(&self, drafts: &[String]) -> Result<BTreeSet<NodeId>> {
+        let storers = self.read(read::DraftHolders { drafts: drafts.into() }).await?;
         let call = async |node: &Peer| {
             (self.0.node.link.call_roll(node).await != Ok(Some(true))).then_some(node.id)
         };
-        Ok(join_all(holders.iter().map(call)).await.into_iter().flatten().collect())
+        Ok(join_all(storers.iter().map(call)).await.into_iter().flatten().collect())
     }
 }

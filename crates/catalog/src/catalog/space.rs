@@ -14,7 +14,7 @@ impl Catalog {
     /// answer.
     pub async fn act(&self, request_id: &str, user: &User, mut act: Act) -> Result<Acted> {
         if let Act::Publish(publication) = &mut act {
-            publication.silent = self.missing_holders(&publication.drafts).await?;
+            publication.silent = self.missing_storers(&publication.drafts).await?;
         }
         self.write(change::Act { request_id: request_id.into(), user: user.clone(), act }).await
     }

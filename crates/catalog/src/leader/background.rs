@@ -57,15 +57,15 @@ impl Service {
 fn handovers(state: &State, liveness: &Liveness) -> Vec<Change> {
     let orphans = state
         .coordinated()
-        .filter(|(_, holder)| holder.is_none_or(|node| liveness.silent().contains(&node)));
+        .filter(|(_, driver)| driver.is_none_or(|node| liveness.silent().contains(&node)));
     let orphans: Vec<_> = orphans.map(|(job, _)| job).collect();
     if orphans.is_empty() {
         return Vec::new();
     }
     let live = state.active_nodes().filter(|&(id, _)| liveness.live(id).is_some());
     let mut loads: BTreeMap<NodeId, usize> = live.map(|(id, _)| (id, 0)).collect();
-    for holder in state.coordinated().filter_map(|(_, holder)| holder) {
-        loads.entry(holder).and_modify(|load| *load += 1);
+    for driver in state.coordinated().filter_map(|(_, driver)| driver) {
+        loads.entry(driver).and_modify(|load| *load += 1);
     }
     let hand_on = |job: &Job| {
         let last = job.coordinator.as_ref().map(|peer| peer.id);

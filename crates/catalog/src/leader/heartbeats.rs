@@ -114,7 +114,7 @@ impl Service {
                 let lasting = state.coordinated().filter(|(job, _)| Some(job.id) <= newest_job);
                 let pause = coordinator_interval(&metadata, liveness.count());
                 let mut wanted: BTreeMap<_, _> =
-                    lasting.filter_map(|(_, holder)| Some((holder?, pause))).collect();
+                    lasting.filter_map(|(_, driver)| Some((driver?, pause))).collect();
                 wanted.extend(
                     metadata
                         .membership

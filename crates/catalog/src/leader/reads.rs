@@ -86,8 +86,8 @@ impl Service {
                 reply(it, |it| state.dataset(&it.name, it.number, it.cells, &it.variables))
             }
             Query::DraftHolders(it) => reply(it, |it| {
-                let holders = &state.holders_of_drafts(&it.drafts) - self.liveness.lock().silent();
-                Ok(holders.into_iter().map(|node| state.peer(node)).collect())
+                let storers = &state.storers_of_drafts(&it.drafts) - self.liveness.lock().silent();
+                Ok(storers.into_iter().map(|node| state.peer(node)).collect())
             }),
 
             Query::Pinned(it) => reply(it, |it| state.pinned(it.id, it.after)),

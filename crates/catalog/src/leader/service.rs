@@ -172,9 +172,9 @@ impl Service {
     async fn check_newcomer(&self, Register { peer, attempt, info, .. }: &Register) -> Result<()> {
         let is_taken = {
             let (state, liveness) = (&self.voter.metadata().state, self.liveness.lock());
-            let Ok(holder) = state.find_node(&peer.addr) else { return Ok(()) };
-            state.check_mounts(peer.id, info, holder)?;
-            state.incarnation(holder).is_some() && !liveness.silent().contains(&holder)
+            let Ok(occupant) = state.find_node(&peer.addr) else { return Ok(()) };
+            state.check_mounts(peer.id, info, occupant)?;
+            state.incarnation(occupant).is_some() && !liveness.silent().contains(&occupant)
         };
         if is_taken { self.link.check_claim(peer, *attempt).await } else { Ok(()) }
     }

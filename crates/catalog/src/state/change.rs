@@ -9,7 +9,7 @@ use bytes::Bytes;
 use halocline_core::{Digest, Error, JobId, NodeId, Peer, Result, ShardId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{AccessChange, Applied, Retention, State, Step, jobs::Holder};
+use super::{AccessChange, Applied, Retention, State, Step, jobs::Driver};
 pub(crate) use super::{
     attempts::{NoteWaiting, RecordAttempts, Rescue},
     precedents::SetPrecedent,
@@ -269,7 +269,7 @@ impl Write for Submit {
     type Reply = Arc<Job>;
 
     fn apply(self, state: &mut State, wall_ms: u64) -> Result<Arc<Job>> {
-        let coordinator = Holder { node: self.node, incarnation: self.incarnation };
+        let coordinator = Driver { node: self.node, incarnation: self.incarnation };
         state.submit(*self.submission, coordinator, self.disks, wall_ms)
     }
 }

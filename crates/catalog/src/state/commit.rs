@@ -243,7 +243,7 @@ impl State {
         &mut self,
         job: &Submission,
         index: u32,
-        holders: &BTreeSet<NodeId>,
+        storers: &BTreeSet<NodeId>,
     ) -> ReplicaSetId {
         let source = job.placed_with().map(|cells| &self.versions[&cells]);
         let alike = source.filter(|source| source.version.layout == job.layout);
@@ -256,7 +256,7 @@ impl State {
             job.input.placement().into_iter().flat_map(|placement| placement.replicas(index));
         let meant = meant.map(|peer| peer.id).filter(|&id| self.incarnation(id).is_some());
         let meant: BTreeSet<_> = meant.collect();
-        self.target_on(if meant.len() == holders.len() { &meant } else { holders })
+        self.target_on(if meant.len() == storers.len() { &meant } else { storers })
     }
 }
 

@@ -147,7 +147,7 @@ impl State {
     }
 
     /// The nodes on which [the check of their copies](Self::check_draft_copies) may count.
-    pub fn holders_of_drafts(&self, drafts: &[String]) -> BTreeSet<NodeId> {
+    pub fn storers_of_drafts(&self, drafts: &[String]) -> BTreeSet<NodeId> {
         let versions = drafts.iter().filter_map(|name| Some(self.current(name)?.1.cells));
         let shards = versions.flat_map(|cells| self.versions[&cells].shards.iter());
         let sets = BTreeSet::from_iter(shards.map(|shard| shard.set));
@@ -161,12 +161,12 @@ impl State {
         let custody = Custody::of_copies(&self.roster(silent), self.copies as usize, &draft.unable);
         let is_whole = |id: ReplicaSetId| {
             let set = &self.sets[&id];
-            let holders = set.members().filter(|&node| {
+            let storers = set.members().filter(|&node| {
                 set.replicas[&node] == ReplicaState::Settled || self.has_receipt(draft, id, node)
             });
             let copies = match self.rules {
-                5.. => custody.select(holders).len(),
-                _ => holders.filter(|it| !silent.contains(it)).count(),
+                5.. => custody.select(storers).len(),
+                _ => storers.filter(|it| !silent.contains(it)).count(),
             };
             copies >= set.size(self.copies) as usize
         };

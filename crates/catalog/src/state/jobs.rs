@@ -24,7 +24,8 @@ const NEWEST_SEARCHED: usize = 64;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Running {
     pub since_ms: u64,
-    holder: Option<Holder>,
+    #[serde(rename = "holder")]
+    driver: Option<Driver>,
     pub reservation: Reservation,
     #[serde(default)]
     pub parts: Parts,
@@ -33,20 +34,20 @@ pub(super) struct Running {
 /// A job's coordinator, in the incarnation in which it got the job. It is stored as a pair.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "(NodeId, u64)", into = "(NodeId, u64)")]
-pub(super) struct Holder {
+pub(super) struct Driver {
     pub node: NodeId,
     pub incarnation: u64,
 }
 
-impl From<(NodeId, u64)> for Holder {
+impl From<(NodeId, u64)> for Driver {
     fn from((node, incarnation): (NodeId, u64)) -> Self {
         Self { node, incarnation }
     }
 }
 
-impl From<Holder> for (NodeId, u64) {
-    fn from(holder: Holder) -> Self {
-        (holder.node, holder.incarnation)
+impl From<Driver> for (NodeId, u64) {
+    fn from(driver: Driver) -> Self {
+        (driver.node, driver.incarnation)
     }
 }
 
@@ -132,7 +133,7 @@ impl State {
     pub(super) fn submit(
         &mut self,
         submission: Submission,
-        coordinator: Holder,
+        coordinator: Driver,
         disks: Option<Disks>,
         wall_ms: u64,
     ) -> Result<Arc<Job>> {
@@ -143,18 +144,18 @@ impl State {
         let reservation = self.reserve(&submission, disks)?;
         self.last_job += 1;
         let id = JobId(self.last_job);
-        let holder = (!submission.is_upload()).then_some(coordinator);
+        let driver = (!submission.is_upload()).then_some(coordinator);
         self.labels.hold(&submission.pieces());
         self.submissions.insert(submission.request(), id);
         let (since_ms, parts) = (self.clock_ms, Parts::default());
-        self.running.insert(id, Running { since_ms, holder, reservation, parts });
+        self.running.insert(id, Running { since_ms, driver, reservation, parts });
         let job = Arc::new(Job {
             id,
             precedent: self.precedent_for(&submission),
             submission,
             submitted_ms: wall_ms,
             ended_ms: None,
-            coordinator: holder.map(|holder| self.peer(holder.node)),
+            coordinator: driver.map(|driver| self.peer(driver.node)),
             fence: 1,
             scrutiny: self.scrutiny(),
             attempts: Default::default(),
@@ -199,8 +200,8 @@ impl State {
     pub(super) fn assign(&mut self, id: JobId, fence: u64, node: NodeId) -> Result<Arc<Job>> {
         if self.job(id)?.fence == fence && self.running.contains_key(&id) {
             self.check_active(node)?;
-            let holder = self.incarnation(node).map(|incarnation| Holder { node, incarnation });
-            self.running.entry(id).and_modify(|running| running.holder = holder);
+            let driver = self.incarnation(node).map(|incarnation| Driver { node, incarnation });
+            self.running.entry(id).and_modify(|running| running.driver = driver);
             let coordinator = Some(self.peer(node));
             let job = self.job_mut(id);
             (job.coordinator, job.fence) = (coordinator, fence + 1);
@@ -214,7 +215,7 @@ impl State {
             && self.jobs[&id].fence == fence
             && self.jobs[&id].submission.is_upload()
         {
-            running.holder = None;
+            running.driver = None;
             let job = self.job_mut(id);
             (job.coordinator, job.fence) = (None, fence + 1);
         }
@@ -222,8 +223,8 @@ impl State {
 
     /// The uploads whose coordinator has restarted or been retired.
     pub(super) fn orphaned_uploads(&self) -> impl Iterator<Item = &Arc<Job>> {
-        let has_gone = |it: Holder| self.incarnation(it.node) != Some(it.incarnation);
-        let orphans = self.running.iter().filter(move |(_, it)| it.holder.is_some_and(has_gone));
+        let has_gone = |it: Driver| self.incarnation(it.node) != Some(it.incarnation);
+        let orphans = self.running.iter().filter(move |(_, it)| it.driver.is_some_and(has_gone));
         orphans.map(|(id, _)| &self.jobs[id]).filter(|job| job.submission.is_upload())
     }
 
@@ -332,9 +333,9 @@ impl State {
     /// has restarted or been retired since it got the job.
     pub fn coordinated(&self) -> impl Iterator<Item = (&Job, Option<NodeId>)> {
         let jobs = self.running.iter().map(|(id, running)| {
-            let holder =
-                running.holder.filter(|it| self.incarnation(it.node) == Some(it.incarnation));
-            (self.jobs[id].as_ref(), holder.map(|holder| holder.node))
+            let driver =
+                running.driver.filter(|it| self.incarnation(it.node) == Some(it.incarnation));
+            (self.jobs[id].as_ref(), driver.map(|driver| driver.node))
         });
         jobs.filter(|(job, _)| !job.submission.is_upload())
     }
@@ -342,8 +343,8 @@ impl State {
     /// None for a node that must register again.
     pub fn directives(&self, node: NodeId) -> Option<Directives> {
         let incarnation = self.incarnation(node)?;
-        let holder = Some(Holder { node, incarnation });
-        let held = self.running.iter().filter(|(_, job)| job.holder == holder);
+        let driver = Some(Driver { node, incarnation });
+        let held = self.running.iter().filter(|(_, job)| job.driver == driver);
         let jobs = held.map(|(id, _)| (*id, self.jobs[id].fence)).collect();
         let (owes_inventory, doubted_until) = (self.owes_inventory(node), self.doubted_until(node));
         let (holdings_clock, node) = (self.holdings_clock, &self.nodes[&node]);

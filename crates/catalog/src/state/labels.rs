@@ -77,10 +77,10 @@ impl Pieces {
         assert!(piece.is_none_or(|piece| piece.references == 0), "labels in use are being dropped");
     }
 
-    /// Panics unless each piece's count is the number of references to it from these holders.
-    pub fn assert_references(&self, holders: impl Iterator<Item = LabelsRef>) {
+    /// Panics unless each piece's count is the number of references to it from these owners.
+    pub fn assert_references(&self, owners: impl Iterator<Item = LabelsRef>) {
         let mut counts = BTreeMap::<Digest, u64>::new();
-        for hash in holders.flat_map(|labels| labels.pieces) {
+        for hash in owners.flat_map(|labels| labels.pieces) {
             *counts.entry(hash).or_default() += 1;
         }
         for (hash, piece) in &self.pieces {

@@ -156,8 +156,8 @@ async fn a_publication_that_rests_on_a_silent_node_is_refused_for_good() {
 }
 
 /// A dataset of one variable that is ready to be published, with its only shard on these nodes.
-async fn drafted(rig: &Rig, holders: &[usize]) -> Act {
-    let (catalog, batch) = (rig.node(holders[0]), Digest::default());
+async fn drafted(rig: &Rig, storers: &[usize]) -> Act {
+    let (catalog, batch) = (rig.node(storers[0]), Digest::default());
     let (mut drafts, variables) = (Vec::new(), vec!["u".to_owned()]);
     let mut record = creation("record", "sea");
     let schema = Schema::new(vec![dataset::VARIABLES.into()], DType::UInt8, &[1], vec![1]).unwrap();
@@ -165,7 +165,7 @@ async fn drafted(rig: &Rig, holders: &[usize]) -> Act {
     record.program.output = schema;
     for submission in [record, creation("u", "sea.u")] {
         let job = catalog.submit(Submission { batch: Some(batch), ..submission }).await.unwrap();
-        let outcome = commit([rig.receipts(holders)]);
+        let outcome = commit([rig.receipts(storers)]);
         let verdict = catalog.finish(job.id, job.fence, outcome, Stats::default()).await;
         drafts.push(committed(verdict.unwrap()).name);
     }

@@ -11,7 +11,7 @@ use halocline_store::Contents;
 use super::Backups;
 use crate::{
     local::errand,
-    source::{Run, Source},
+    source::{Source, TileRun},
     vault::{Pack, Record, SavedBrick, Vault, is_damaged},
     wire::{CheckSaved, Checked, Named, SaveBrick, Saved, StoredTile},
 };
@@ -92,7 +92,7 @@ impl Backups {
             wanted.iter().any(|(region, hash)| *hash == tile.cells.hash && *region == tile.region)
         };
         let tiles = pack.tiles.iter().map(|tile| tile.number).collect();
-        let run = &Run { brick: Named::Entry(call.entry), dtype: pack.dtype, part, tiles };
+        let run = &TileRun { brick: Named::Entry(call.entry), dtype: pack.dtype, part, tiles };
         let read = |source: Source, _| {
             let is_wanted = is_wanted.clone();
             async move { source.read_checked(run, is_wanted).await }

@@ -71,14 +71,14 @@ impl Arrays {
 
     /// Notes where a finished stage's shards are, for later stages to read.
     pub fn add_stage(&mut self, job: &Submission, cells: StageId, shards: BTreeMap<u32, Finished>) {
-        let holders = |shard: Finished| shard.holders.into_iter().map(|holder| holder.peer);
+        let storers = |shard: Finished| shard.storers.into_iter().map(|storer| storer.peer);
         let located = Located {
             manifests: shards
                 .iter()
                 .map(|(&index, shard)| (index, shard.sealed.manifest))
                 .collect(),
             sizes: shards.iter().map(|(&index, it)| (index, it.sealed.stored_bytes)).collect(),
-            placement: shards.into_iter().map(|(index, shard)| (index, holders(shard))).collect(),
+            placement: shards.into_iter().map(|(index, shard)| (index, storers(shard))).collect(),
             ..Located::default()
         };
         self.add_located_stage(job, cells, located);
@@ -165,7 +165,7 @@ impl Arrays {
         let mut placement: Placement =
             shards.map(|it| (it, replicas_of(&placements, it))).collect();
         if !striped.is_empty() {
-            placement = with_all_voters(&placement, catalog);
+            placement = with_three_workers(&placement, catalog);
         }
 
         let manifests = self.manifests_by_node(&reads, &placement, !striped.is_empty());
@@ -261,7 +261,7 @@ impl Arrays {
     }
 
     /// A worker that was passed over in an earlier stage is told who has that stage's shard. It
-    /// could not vote in this one otherwise. Nor could one that was [added](with_all_voters).
+    /// could not vote in this one otherwise. Nor could one that was [added](with_three_workers).
     fn manifests_by_node(
         &self,
         arrays: &BTreeSet<Stored>,
@@ -272,15 +272,15 @@ impl Arrays {
         for array in arrays {
             let located = &self.0[array].located;
             for (&shard, &manifest) in &located.manifests {
-                let holders = located.placement.replicas(shard);
+                let replicas = located.placement.replicas(shard);
                 let mut tell = |node: &Peer, lenders| {
                     let source = SourceShard { manifest, lenders };
                     by_node.entry(node.id).or_default().insert((*array, shard), source);
                 };
                 if has_stripes || matches!(array, Stored::Stage(_)) {
-                    workers.replicas(shard).iter().for_each(|it| tell(it, holders.clone()));
+                    workers.replicas(shard).iter().for_each(|it| tell(it, replicas.clone()));
                 }
-                holders.iter().for_each(|holder| tell(holder, Vec::new()));
+                replicas.iter().for_each(|replica| tell(replica, Vec::new()));
             }
         }
         by_node
@@ -307,10 +307,10 @@ pub fn shards_read(job: &Submission, source: usize) -> Vec<u32> {
 
 /// Gives each shard of an array that has stripes as many live nodes as a copied one has. Those that are
 /// added borrow it. They depend only on its holder, so that the replica sets of their output stay few.
-pub fn with_all_voters(placement: &Placement, catalog: &Catalog) -> Placement {
+pub fn with_three_workers(placement: &Placement, catalog: &Catalog) -> Placement {
     let (members, copies) = (catalog.members(), catalog.copies() as usize);
     let racks = Racks::for_members(&members, copies);
-    let voters = |mut nodes: Vec<Peer>| {
+    let three = |mut nodes: Vec<Peer>| {
         let after = nodes.first().map_or(0, |it| members.partition_point(|m| m.peer.id <= it.id));
         nodes.retain(|node| catalog.hears(node.id));
         while nodes.len() < copies {
@@ -328,7 +328,7 @@ pub fn with_all_voters(placement: &Placement, catalog: &Catalog) -> Placement {
     let mut found = BTreeMap::new();
     let of_shard = |shard| {
         let nodes = found.entry(placement.replicas(shard));
-        (shard, nodes.or_insert_with_key(|holders| voters(holders.clone())).clone())
+        (shard, nodes.or_insert_with_key(|replicas| three(replicas.clone())).clone())
     };
     placement.shards().filter(|&shard| !Stripe::is_parity(shard)).map(of_shard).collect()
 }
@@ -338,7 +338,7 @@ pub fn rehome(spec: &mut Spec, catalog: &Catalog, has_gone: impl Fn(NodeId) -> b
     let placement = &spec.placement;
     let is_homeless = |shard| placement.replicas(shard).iter().all(|node| has_gone(node.id));
     if spec.only_moves_cells() && placement.shards().any(is_homeless) {
-        let live = with_all_voters(placement, catalog);
+        let live = with_three_workers(placement, catalog);
         let home = |it| (it, if is_homeless(it) { &live } else { placement }.replicas(it));
         spec.placement = placement.shards().map(home).collect();
     }

@@ -35,7 +35,7 @@ const YEARS: [f64; 6] = [12.0, 73.05, 365.25, 1461.0, 2922.0, 8766.0];
 /// The steps from which each map's is chosen.
 const CANDIDATES: u64 = 256;
 
-/// By a brick's place on the map, its sampled cells that differ from the one before, and all of them.
+/// By a brick's position on the map, its sampled cells that differ from the one before, and all of them.
 #[derive(Default)]
 pub struct Density(BTreeMap<[u64; 2], [u64; 2]>);
 

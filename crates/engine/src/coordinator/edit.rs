@@ -15,7 +15,7 @@ pub struct Edit {
     pub op: Op,
     /// The version that it starts from. The job commits only if that is still the current one.
     pub base: Version,
-    /// The new cells' place in the grid. With the base's, they cover `schema`.
+    /// The new cells' position in the grid. With the base's, they cover `schema`.
     pub written: Region,
     /// The array afterwards.
     pub schema: Schema,
@@ -33,7 +33,7 @@ impl Coordinator {
         let Edit { op, base, written, schema, labels } = edit;
         let program = Program::edit(op, written, schema.clone());
         let (layout, placement) =
-            self.place(None, (user, &base.name), &program, Some(&base), reuse).await?;
+            self.lay_out(None, (user, &base.name), &program, Some(&base), reuse).await?;
         let labels = match labels {
             Some(labels) => self.store_labels(user, &labels, &schema, &base.labels.pieces).await?,
             None => base.labels.clone(),

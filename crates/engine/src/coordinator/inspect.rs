@@ -31,7 +31,7 @@ impl Coordinator {
         let (bricks_total, bricks_done) = (bricks.cells(), bricks.cells() * u64::from(is_done));
         // A running job that says nothing is not known to have passed any stage.
         let stage = if job.state == JobState::Running { 0 } else { stages - 1 };
-        let progress = Progress { stage, stages, bricks_done, bricks_total, place: 0 };
+        let progress = Progress { stage, stages, bricks_done, bricks_total, position: 0 };
         let charting =
             self.local.workers().io(move || (wants_chart.then(|| Chart::of_record(&job)), job));
         let (chart, job) = charting.await;

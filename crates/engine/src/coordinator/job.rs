@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 use super::{
     FanOut,
     arrays::{Arrays, StageSetup, rehome},
-    budget::Budget,
+    attempts::AttemptBudget,
     costs::{Costs, chunks_of},
     losses::Losses,
     observers::Observers,
@@ -74,7 +74,7 @@ pub struct JobDriver {
     initial: InitialState,
     arrays: Arrays,
     roll: Roll,
-    budget: Budget,
+    budget: AttemptBudget,
     observers: Observers,
     costs: Costs,
     turn: Option<Turn>,
@@ -97,7 +97,7 @@ impl JobDriver {
         let share = Share { user, job: job.id.0, priority: Priority::LargeAwaited };
         Self {
             roll: Roll::new(job.fence),
-            budget: Budget::new(local.catalog.clone(), &job),
+            budget: AttemptBudget::new(local.catalog.clone(), &job),
             local,
             job,
             initial,
@@ -131,18 +131,18 @@ impl JobDriver {
         }
     }
 
-    /// Shows the job's place in the queue until it may start. The driver then keeps the turn.
+    /// Shows the job's position in the queue until it may start. The driver then keeps the turn.
     pub async fn wait_for(&mut self, mut turn: Turn) {
         let since = Instant::now();
         loop {
-            let place = *turn.place.borrow_and_update();
-            self.observers.set_progress(Progress { place, ..Progress::default() });
-            if place == 0 {
+            let position = *turn.position.borrow_and_update();
+            self.observers.set_progress(Progress { position, ..Progress::default() });
+            if position == 0 {
                 break;
             }
             tokio::select! {
                 biased;
-                _ = turn.place.changed() => {}
+                _ = turn.position.changed() => {}
                 // There is no stage to look into yet.
                 Some(_) = self.observers.next_look() => {}
             }
@@ -269,7 +269,7 @@ impl JobDriver {
         let stage = (&self.job.submission, run.stage.index);
         let (local, precedent) = (self.local.clone(), self.precedent.clone());
         let earlier = Earlier::of(&local, &precedent, stage, &setup.spec);
-        earlier.iter().for_each(|it| it.recall_voters(&mut setup, &self.arrays));
+        earlier.iter().for_each(|it| it.recall_workers(&mut setup, &self.arrays));
         let is_last = run.stage.index == self.last_stage();
         if let Some(feed) = self.wants_stripes().filter(|_| is_last) {
             setup.spec.stripes =
@@ -333,7 +333,7 @@ impl JobDriver {
             manifest: shard.sealed.manifest,
             stored_bytes: shard.sealed.stored_bytes,
             shared_bytes: shard.sealed.shared_bytes,
-            receipts: shard.holders.iter().map(|holder| holder.receipt).collect(),
+            receipts: shard.storers.iter().map(|storer| storer.receipt).collect(),
         };
         let is_whole = |stripe: &&Stripe| stripe.shards().all(|index| shards.contains_key(&index));
         let stripes = Vec::from_iter(self.stripes.iter().flatten().filter(is_whole).cloned());
@@ -353,9 +353,9 @@ impl JobDriver {
             Verdict::Ended(job) => ControlFlow::Break(Ending::Ended(job)),
             Verdict::Fenced => ControlFlow::Break(Ending::TakenOver),
             Verdict::Stale(nodes) => {
-                for holder in shards.values().flat_map(|shard| &shard.holders) {
-                    if nodes.contains(&holder.peer.id) {
-                        self.roll.note_refused(holder.receipt);
+                for storer in shards.values().flat_map(|shard| &shard.storers) {
+                    if nodes.contains(&storer.peer.id) {
+                        self.roll.note_refused(storer.receipt);
                     }
                 }
                 tracing::info!(job = %self.job.id, ?nodes, "the catalog refused a commit");

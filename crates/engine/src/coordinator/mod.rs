@@ -2,14 +2,14 @@
 //!
 //! | Step | Module |
 //! |---|---|
-//! | Choose nodes for new cells, and record the job in the catalog | [`submit`], [`edit`], [`place`], [`lists`] |
+//! | Choose nodes for new cells, and record the job in the catalog | [`submit`], [`edit`], [`placement`], [`lists`] |
 //! | Wait for its turn, run its stages, and commit | [`turns`], [`job`] |
 //! | Say where a stage's inputs are, and who computes each shard | [`arrays`], [`precedent`], [`shards`] |
 //! | Send each worker its assignment, and hear its reports | [`stage`], [`fan_out`] |
 //! | Compare the workers' results, and replace those that fail | [`tally`] |
 //! | Hear once more from each node that a commit cites | [`roll_call`] |
 //! | Find the inputs that are lost | [`losses`] |
-//! | Judge each worker, and count the job's attempts | [`roll`], [`budget`] |
+//! | Judge each worker, and count the job's attempts | [`roll`], [`attempts`] |
 //! | Hold what it writes against its user's quota | [`quota`] |
 //! | Tell clients how the job stands | [`observers`], [`watch`], [`inspect`] |
 //!
@@ -18,7 +18,7 @@
 //! they have already done.
 
 mod arrays;
-mod budget;
+mod attempts;
 mod costs;
 mod density;
 mod edit;
@@ -30,7 +30,7 @@ mod lists;
 mod losses;
 mod observers;
 mod patches;
-mod place;
+mod placement;
 mod precedent;
 mod protection;
 mod quota;

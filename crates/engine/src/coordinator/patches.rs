@@ -17,8 +17,8 @@ const LEAST_CHAINS: u64 = 2;
 const CHAIN_BYTES: u64 = 8 << 30;
 /// Arrays take their chains from so many, so that groups stay few.
 const CHAINS: u64 = 12;
-/// Unless its land is known, a node needs so many separate places on the map to get a fair share of it.
-const BLIND_PLACES: u64 = 24;
+/// Unless its land is known, a node needs so many separate patches of the map to get a fair share of it.
+const BLIND_PATCHES: u64 = 24;
 /// A patch of fewer shards spares too few halos.
 const LEAST_PATCH: f64 = 3.0;
 
@@ -38,7 +38,7 @@ impl Patches {
         is_weighed: bool,
     ) -> Option<Self> {
         let for_repair = (bytes / nodes as u64).div_ceil(CHAIN_BYTES).clamp(LEAST_CHAINS, CHAINS);
-        let for_land = BLIND_PLACES.div_ceil(layout.columns_in_a_shard(region));
+        let for_land = BLIND_PATCHES.div_ceil(layout.columns_in_a_shard(region));
         let chains = if is_weighed { for_repair } else { for_repair.max(for_land) };
         let shards = u64::from(layout.shard_count());
         let patch = (shards * copies as u64) as f64 / (chains * nodes as u64) as f64;
@@ -96,14 +96,14 @@ fn line(layout: &Layout, patch: f64) -> Vec<u32> {
     // A brick's neighbours are in the shards that are one and a row away from its own.
     let rows = shards.div_ceil(width);
     let bands = ((rows as f64 / height).round() as u64).clamp(1, rows);
-    let place = |&shard: &u64| {
+    let position = |&shard: &u64| {
         let (row, column) = (shard / width, shard % width);
         let band = row * bands / rows;
         let along = if band % 2 == 0 { column } else { width - 1 - column };
         (band, along, if along % 2 == 0 { row } else { rows - row })
     };
     let mut line = Vec::from_iter(0..shards);
-    line.sort_by_key(place);
+    line.sort_by_key(position);
     line.into_iter().map(|shard| shard as u32).collect()
 }
 
@@ -121,8 +121,8 @@ fn chain(number: u64, nodes: usize, racks: &Racks<usize>) -> Vec<usize> {
     }
     let (mut spread, count) = (Vec::new(), together.len() as f64);
     for (nth, mates) in together.iter().enumerate() {
-        let place = |at: usize| (at as f64 + nth as f64 / count) / mates.len() as f64;
-        spread.extend(mates.iter().enumerate().map(|(at, &node)| (place(at), node)));
+        let position = |at: usize| (at as f64 + nth as f64 / count) / mates.len() as f64;
+        spread.extend(mates.iter().enumerate().map(|(at, &node)| (position(at), node)));
     }
     spread.sort_by(|a, b| a.0.total_cmp(&b.0));
     spread.into_iter().map(|(_, node)| node).collect()
@@ -138,7 +138,7 @@ mod tests {
     use super::{
         super::{
             density::{self, Density},
-            place,
+            placement,
         },
         *,
     };
@@ -147,7 +147,7 @@ mod tests {
         let dims = ["time", "depth", "lat", "lon"].map(String::from).to_vec();
         let chunks = vec![1, 1, shape[2] / 2, shape[3] / 5];
         let schema = Schema::new(dims, DType::Float32, &shape, chunks).unwrap();
-        let layout = place::choose_layout(&schema, nodes, None);
+        let layout = placement::choose_layout(&schema, nodes, None);
         (schema, layout)
     }
 
@@ -198,7 +198,8 @@ mod tests {
                 assert_eq!(BTreeSet::from_iter(group).len(), 3);
                 assert!(racks.thin(&mut group.clone()).is_empty());
             }
-            let blind = place::deal(layout.cells_by_shard(array.1), vec![0; nodes], &racks, 3, 5);
+            let blind =
+                placement::deal(layout.cells_by_shard(array.1), vec![0; nodes], &racks, 3, 5);
             let [new, old] = [groups, blind].map(|it| judge(array, &truth, &it, nodes));
             println!("{shape:?} on {nodes}: {old:.2?} to {new:.2?}");
             assert!(new.0 < 0.45 * old.0 && new.1 < 1.25);

@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// Nodes, by shard.
-type Voters = BTreeMap<u32, Vec<NodeId>>;
+type Workers = BTreeMap<u32, Vec<NodeId>>;
 
 /// A stripe, with the node at each of its places.
 pub type Placed = (Stripe, Vec<NodeId>, Descent);
@@ -53,7 +53,7 @@ impl<'a> Earlier<'a> {
     }
 
     /// Gives each shard back to the nodes that have it, if none of them would vote on it.
-    pub fn recall_voters(&self, setup: &mut StageSetup, arrays: &Arrays) {
+    pub fn recall_workers(&self, setup: &mut StageSetup, arrays: &Arrays) {
         let (members, spec) = (self.local.catalog.members(), &setup.spec);
         let is_fit = |node: &NodeId| {
             member(&members, *node).is_some_and(Member::takes_data)
@@ -61,8 +61,8 @@ impl<'a> Earlier<'a> {
         };
         let made = spec.placement.shards().filter(|&shard| !self.nodes_of(shard).is_empty());
         let fit = |shard| (shard, self.nodes_of(shard).iter().copied().filter(is_fit).collect());
-        let voters = made.map(fit).collect();
-        enlist(self.local, setup, arrays, voters);
+        let workers = made.map(fit).collect();
+        enlist(self.local, setup, arrays, workers);
     }
 
     /// Those of some nodes that are `fit` and have a shard, or all of them if none is.
@@ -106,12 +106,12 @@ impl<'a> Earlier<'a> {
             }
             Some((stripe.clone(), places.into_iter().flatten().collect(), Descent::Inherited))
         };
-        let place = |stripe| {
+        let with_nodes = |stripe| {
             inherit(stripe).or_else(|| {
                 self.remnant(spec, stripe, fit).filter(|_| self.has_lost_holder(stripe, fit))
             })
         };
-        self.stripes_of(spec).filter_map(place).collect()
+        self.stripes_of(spec).filter_map(with_nodes).collect()
     }
 
     /// The earlier stripes, as remnants. A job that chose copies may have slow links, so its replicas
@@ -167,10 +167,10 @@ pub fn enlist_holders(local: &LocalNode, setup: &mut StageSetup, arrays: &Arrays
 }
 
 /// Puts nodes first among a shard's replicas, and lends them its source, unless one of them votes already.
-fn enlist(local: &LocalNode, setup: &mut StageSetup, arrays: &Arrays, mut voters: Voters) {
+fn enlist(local: &LocalNode, setup: &mut StageSetup, arrays: &Arrays, mut workers: Workers) {
     let (StageSetup { spec, manifests, .. }, members) = (setup, local.catalog.members());
-    voters.retain(|&shard, nodes| !any_votes(local, spec, shard, nodes));
-    for (&shard, nodes) in &voters {
+    workers.retain(|&shard, nodes| !any_votes(local, spec, shard, nodes));
+    for (&shard, nodes) in &workers {
         for (array, source) in arrays.loan(spec, shard) {
             for &node in nodes {
                 manifests.entry(node).or_default().insert((array, shard), source.clone());
@@ -178,7 +178,7 @@ fn enlist(local: &LocalNode, setup: &mut StageSetup, arrays: &Arrays, mut voters
         }
     }
     let replicas = |shard| {
-        let first = voters.get(&shard).map_or(&[][..], Vec::as_slice);
+        let first = workers.get(&shard).map_or(&[][..], Vec::as_slice);
         let mut others = spec.placement.replicas(shard);
         others.retain(|Peer { id, .. }| !first.contains(id));
         let first = first.iter().filter_map(|&node| Some(member(&members, node)?.peer.clone()));
@@ -217,7 +217,7 @@ pub fn note_work(
 fn workers(
     reports: &BTreeMap<(RunId, NodeId), Report>,
     mut bricks_in: impl FnMut(u32, u32) -> usize,
-) -> BTreeMap<u32, Voters> {
+) -> BTreeMap<u32, Workers> {
     let mut tasks = Vec::new();
     for ((RunId { stage, .. }, node), report) in reports {
         for (&shard, (_, state)) in &report.tasks {
@@ -232,7 +232,7 @@ fn workers(
         }
     }
     tasks.sort_unstable();
-    let mut found = BTreeMap::<u32, Voters>::new();
+    let mut found = BTreeMap::<u32, Workers>::new();
     for (_, stage, shard, node) in tasks {
         let nodes = found.entry(stage).or_default().entry(shard).or_default();
         nodes.extend((!nodes.contains(node)).then_some(node));

@@ -19,10 +19,10 @@ impl Coordinator {
     ) -> Result<JobId> {
         let op = Op::Revive { url: url.into(), shards: version.shards };
         let program = Program::create(op, version.schema.clone());
-        let place =
-            |base| self.place(Some(version.layout.clone()), (admin, name), &program, base, true);
-        let (layout, placement) = match place(before).await {
-            Err(cause) if cause.kind == ErrorKind::Gone => place(None).await?,
+        let lay_out =
+            |base| self.lay_out(Some(version.layout.clone()), (admin, name), &program, base, true);
+        let (layout, placement) = match lay_out(before).await {
+            Err(cause) if cause.kind == ErrorKind::Gone => lay_out(None).await?,
             placed => placed?,
         };
         let submission = Submission {

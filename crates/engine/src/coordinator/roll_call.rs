@@ -48,7 +48,7 @@ impl RollCall {
     /// The nodes that must report before these shards are committed.
     pub fn call(&mut self, shards: &BTreeMap<u32, Finished>, now: Instant) -> BTreeSet<Peer> {
         let began = *self.began.get_or_insert(now);
-        let cited = shards.values().flat_map(|shard| &shard.holders).map(|holder| &holder.peer);
+        let cited = shards.values().flat_map(|shard| &shard.storers).map(|storer| &storer.peer);
         let is_owed = |it: &&Peer| self.heard.get(&it.id).is_none_or(|&at| at + JUST_HEARD < began);
         let owed = BTreeSet::from_iter(cited.filter(is_owed));
         self.awaited = owed.iter().map(|peer| peer.id).collect();

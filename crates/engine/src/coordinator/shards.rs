@@ -16,7 +16,7 @@ pub struct ShardPlan {
     /// Every node that may have its source. Unless it has heirs, it is best kept on the first of them.
     pub sources: Vec<Peer>,
     /// The nodes that are given `task` at the start.
-    pub voters: Vec<Peer>,
+    pub workers: Vec<Peer>,
     pub task: ShardTask,
     /// Where any node that is asked for a vote later finds the source.
     pub loan: Loan,
@@ -25,7 +25,7 @@ pub struct ShardPlan {
     /// The nodes that its source is moving to, if it is. If a shard always stayed where it was
     /// computed, no move would catch up with a client that writes each version on the last.
     pub heirs: Vec<Peer>,
-    /// The stripe that it is in, until that dissolves. Its holder is then the first of the `voters`,
+    /// The stripe that it is in, until that dissolves. Its holder is then the first of the `workers`,
     /// and the stripe's keepers give the other votes.
     pub stripe: Option<Arc<StripePlan>>,
     /// If it is in a stripe, the nodes that have it from an earlier job. They are the first to
@@ -33,7 +33,7 @@ pub struct ShardPlan {
     pub kept_on: Vec<NodeId>,
 }
 
-/// Plans every shard. The members of its replica set are its voters, because a member has the
+/// Plans every shard. The members of its replica set are its workers, because a member has the
 /// source on its disk, and the network is slower than disks and cores.
 ///
 /// `uploaded` has the manifests of an upload, whose bricks are already on their replicas.
@@ -52,7 +52,7 @@ pub fn plan(
     let densities = arrays.densities(spec);
     let plan = |index: u32| {
         let (stripe, holder) = stripes.get(&index).cloned().unzip();
-        let is_voter = |node: &&Peer| holder.is_none_or(|holder| node.id == holder);
+        let is_worker = |node: &&Peer| holder.is_none_or(|holder| node.id == holder);
         let task = match (&spec.stage.op, uploaded.and_then(|all| all.get(&index))) {
             (Op::Formula(_) | Op::Patch { .. }, _) => ShardTask::Compute,
             (_, Some(manifest)) => ShardTask::Gather(manifest.clone()),
@@ -63,7 +63,7 @@ pub fn plan(
         ShardPlan {
             kept_on: earlier.map(|it| it.nodes_of(index).to_vec()).unwrap_or_default(),
             sources: replicas.all().to_vec(),
-            voters: replicas.members().iter().filter(is_voter).cloned().collect(),
+            workers: replicas.members().iter().filter(is_worker).cloned().collect(),
             task,
             loan: arrays.loan(spec, index),
             density: densities.get(&index).copied().unwrap_or(1.0),

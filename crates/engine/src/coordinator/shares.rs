@@ -52,7 +52,7 @@ pub fn relieve(
 
 #[cfg(test)]
 mod tests {
-    use super::{super::place::deal, *};
+    use super::{super::placement::deal, *};
 
     fn counts(shares: &[u16]) -> Vec<usize> {
         let cells: BTreeMap<_, _> = (0..4 * shares.len() as u32).map(|shard| (shard, 9)).collect();

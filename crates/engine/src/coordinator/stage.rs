@@ -18,7 +18,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use super::{
     FanOut,
     arrays::{Arrays, Manifests, StageSetup},
-    budget::Budget,
+    attempts::AttemptBudget,
     costs::Costs,
     fan_out::setup_bytes,
     losses::Losses,
@@ -53,7 +53,7 @@ pub struct StageDriver<'a> {
     pub local: &'a LocalNode,
     pub job: &'a Job,
     pub arrays: &'a Arrays,
-    pub budget: &'a mut Budget,
+    pub budget: &'a mut AttemptBudget,
     pub observers: &'a mut Observers,
     pub costs: &'a mut Costs,
     /// Whether another coordinator could take the job.
@@ -119,7 +119,7 @@ impl<'a> StageDriver<'a> {
         self.observers.set_progress(Progress {
             stage: run.stage.index,
             stages: self.job.submission.program.stages.len() as u32,
-            place: 0,
+            position: 0,
             bricks_done: 0,
             bricks_total: spec.layout.positions(&spec.stage.output).cells(),
         });

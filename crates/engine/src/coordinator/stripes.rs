@@ -32,7 +32,7 @@ const SPARES: usize = 2;
 /// The narrowest stripe has two members.
 pub const LEAST_NODES: usize = 2 + Stripe::PARITIES + SPARES;
 /// A node works on about twelve shards at once, and so keeps this many cores busy with one brick of each.
-const CORES_A_LANE: usize = 8;
+const CORES_A_SLOT: usize = 8;
 /// How often every pair of stripes is evened out.
 const SWEEPS: usize = 8;
 /// About one deal in forty leaves some node a stripe too many to keep, so the best of these is taken.
@@ -104,7 +104,7 @@ pub fn of_stage(
         let replicas = spec.placement.replica_set(index, copies);
         let mut nodes = Vec::from_iter(replicas.members().iter().map(|it| it.id));
         earlier.iter().for_each(|earlier| earlier.narrow(index, &fit, &mut nodes));
-        // Two voters of a striped source only borrow it, and would have nothing to relay.
+        // Two workers of a striped source only borrow it, and would have nothing to supply.
         let most = nodes.iter().map(|&node| arrays.bytes_on(spec, index, node)).max();
         nodes.retain(|&node| Some(arrays.bytes_on(spec, index, node)) == most);
         let bytes = cells.as_ref().map_or_else(|| arrays.bytes_read(spec, index), |it| it[&index]);
@@ -150,7 +150,7 @@ pub fn resumed(
     [own, earlier]: [&Precedent; 2],
 ) -> Option<Vec<StripePlan>> {
     let node = |shard| <[NodeId; 1]>::try_from(own.nodes_of(stage, shard)).ok().map(|[it]| it);
-    let place = |stripe: &Stripe| {
+    let with_nodes = |stripe: &Stripe| {
         let nodes = stripe.shards().map(node).collect::<Option<Vec<_>>>()?;
         let descent = if BTreeSet::from_iter(&nodes).len() < nodes.len() {
             Descent::Remnant
@@ -161,7 +161,7 @@ pub fn resumed(
         };
         Some((stripe.clone(), nodes, descent))
     };
-    let stripes = own.stripes.iter().map(place).collect::<Option<Vec<_>>>()?;
+    let stripes = own.stripes.iter().map(with_nodes).collect::<Option<Vec<_>>>()?;
     (!stripes.is_empty()).then(|| describe(local, spec, arrays, stripes, Feed::Holders))
 }
 
@@ -185,7 +185,7 @@ fn describe(
     stripes: Vec<Placed>,
     feed: Feed,
 ) -> Vec<StripePlan> {
-    let lanes = local.workers().cores().div_ceil(CORES_A_LANE);
+    let slots = local.workers().cores().div_ceil(CORES_A_SLOT);
     let finish = |(number, (stripe, nodes, descent)): (u32, Placed)| {
         let source_bytes = stripe.members.iter().map(|&it| arrays.bytes_read(spec, it)).collect();
         let reads_own = |&shard: &u32| {
@@ -195,7 +195,7 @@ fn describe(
         };
         let reads_own = stripe.members.iter().map(reads_own).collect();
         let stripe = Stripe { number, ..stripe };
-        StripePlan { stripe, nodes, source_bytes, reads_own, lanes, descent }
+        StripePlan { stripe, nodes, source_bytes, reads_own, slots, descent }
     };
     (0..).zip(stripes).map(finish).collect()
 }

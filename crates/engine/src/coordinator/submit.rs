@@ -135,7 +135,7 @@ impl Coordinator {
             Work::Create { op, schema, labels } => {
                 let program = Program::create(op, schema.clone());
                 let (layout, placement) =
-                    self.place(None, (&user, &output), &program, None, reuse).await?;
+                    self.lay_out(None, (&user, &output), &program, None, reuse).await?;
                 let labels = self.store_labels(&user, &labels, &schema, &[]).await?;
                 (Input::Fresh(placement), program, layout, labels)
             }

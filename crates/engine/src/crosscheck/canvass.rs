@@ -100,8 +100,9 @@ impl Canvass<'_> {
                 let spare = || spares.get_or_insert_with(|| self.panel.spares().into_iter()).next();
                 let next = witnesses.pop_front().or_else(spare);
                 let second_try = || {
-                    let place = second_tries.iter().position(|it: &Peer| !ballot.is_current(it.id));
-                    second_tries.remove(place?)
+                    let position =
+                        second_tries.iter().position(|it: &Peer| !ballot.is_current(it.id));
+                    second_tries.remove(position?)
                 };
                 let Some(node) = next.or_else(second_try) else { break };
                 let stamp = self.catalog.roster_stamp().max(ballot.latest_start());
@@ -208,9 +209,9 @@ impl Canvass<'_> {
         let unheard = select_all(awaited.iter().map(|peer| self.until_unheard(peer.id).boxed()));
         tokio::select! {
             biased;
-            ((), place, _) = unheard => Some(awaited[place].id),
-            ((), place, _) = silence, if has_witnesses_left => Some(awaited[place].id),
-            ((), place, _) = slowness, if wait.is_some() => Some(awaited[place].id),
+            ((), position, _) = unheard => Some(awaited[position].id),
+            ((), position, _) = silence, if has_witnesses_left => Some(awaited[position].id),
+            ((), position, _) = slowness, if wait.is_some() => Some(awaited[position].id),
             () = impatience, if wait.is_some() => None,
         }
     }

@@ -4,7 +4,7 @@
 //! found it. No loss lowers that number, since any node can borrow a source and vote.
 //!
 //! A faulty machine may come back under another id, with an empty disk or an old one, and at any
-//! address. So votes add up only if their voters were all running at one moment ([`Presence`]).
+//! address. So votes add up only if their nodes were all running at one moment ([`Presence`]).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -57,10 +57,9 @@ impl<T: Copy + Eq> Ballot<T> {
     }
 
     /// Takes a node's vote, with the presence that came in the same message.
-    pub fn cast(&mut self, voter: NodeId, presence: Presence, value: T, suspects: &Suspects) {
-        let new =
-            || Cast { value, presences: Vec::new(), is_sound: !suspects.contains_key(&voter) };
-        let cast = self.votes.entry(voter).or_insert_with(new);
+    pub fn cast(&mut self, node: NodeId, presence: Presence, value: T, suspects: &Suspects) {
+        let new = || Cast { value, presences: Vec::new(), is_sound: !suspects.contains_key(&node) };
+        let cast = self.votes.entry(node).or_insert_with(new);
         if cast.value != value {
             *cast = new();
         }
@@ -69,7 +68,7 @@ impl<T: Copy + Eq> Ballot<T> {
         }
     }
 
-    /// Takes in later news of the voters' processes, so that their votes count beside a newcomer's.
+    /// Takes in later news of the nodes' processes, so that their votes count beside a newcomer's.
     pub fn extend(&mut self, news: impl Fn(NodeId) -> Presence) {
         for (&node, cast) in &mut self.votes {
             let news = news(node);
@@ -86,12 +85,12 @@ impl<T: Copy + Eq> Ballot<T> {
         self.votes.get(&node).is_some_and(|it| it.covers(process.since()))
     }
 
-    /// Whether a node's vote counts beside that of the last voter to have started.
+    /// Whether a node's vote counts beside that of the last node to have started.
     pub fn is_current(&self, node: NodeId) -> bool {
         self.votes.get(&node).is_some_and(|it| it.covers(self.latest_start()))
     }
 
-    /// The roster's stamp when the last of the voters started.
+    /// The roster's stamp when the last of the nodes started.
     pub fn latest_start(&self) -> u64 {
         self.starts().max().unwrap_or(0)
     }
@@ -101,13 +100,13 @@ impl<T: Copy + Eq> Ballot<T> {
     }
 
     /// The ids that have voted, of which several may be one machine's.
-    pub fn voters(&self) -> impl ExactSizeIterator<Item = NodeId> {
+    pub fn nodes(&self) -> impl ExactSizeIterator<Item = NodeId> {
         self.votes.keys().copied()
     }
 
     /// The nodes that voted for anything but `value`.
     pub fn dissenters(&self, value: T) -> BTreeSet<NodeId> {
-        self.voters().filter(|&node| self.vote_of(node) != Some(value)).collect()
+        self.nodes().filter(|&node| self.vote_of(node) != Some(value)).collect()
     }
 
     /// The value that has a quorum. A suspect may share its fault with a node that has not been
@@ -143,7 +142,7 @@ impl<T: Copy + Eq> Ballot<T> {
         self.machines(|it| it.value == value)
     }
 
-    /// The most of some votes whose voters all ran at one moment, and so on different machines.
+    /// The most of some votes whose nodes all ran at one moment, and so on different machines.
     fn machines(&self, is_counted: impl Fn(&Cast<T>) -> bool) -> usize {
         let at =
             |stamp| self.votes.values().filter(|it| is_counted(it) && it.covers(stamp)).count();
@@ -169,27 +168,27 @@ mod tests {
     }
 
     /// Equal votes, each with its node's id and the stamps between which its process ran.
-    fn ballot_of(voters: &[(u64, u64, u64)]) -> Ballot<()> {
+    fn ballot_of(nodes: &[(u64, u64, u64)]) -> Ballot<()> {
         let mut ballot = Ballot::new(QUORUM);
-        for &(id, since, until) in voters {
+        for &(id, since, until) in nodes {
             ballot.cast(NodeId(id), Presence::new(since, until), (), &Suspects::new());
         }
         ballot
     }
 
     #[test]
-    fn votes_add_up_only_if_their_voters_ran_at_one_moment() {
+    fn votes_add_up_only_if_their_nodes_ran_at_one_moment() {
         let emptied = [(0, 1, 9), (1, 2, 5), (2, 6, 9)];
         let emptied_often = [(0, 1, 9), (1, 2, 2), (2, 3, 3), (3, 4, 4), (4, 5, 5), (5, 6, 9)];
         let put_back = [(0, 1, 9), (1, 2, 3), (2, 4, 5), (1, 6, 9)];
-        for voters in [&emptied[..], &emptied_often, &put_back] {
-            assert_eq!((ballot_of(voters).winner(), ballot_of(voters).votes_wanted()), (None, 1));
+        for nodes in [&emptied[..], &emptied_often, &put_back] {
+            assert_eq!((ballot_of(nodes).winner(), ballot_of(nodes).votes_wanted()), (None, 1));
         }
         let lost_later = [(0, 1, 9), (1, 2, 6), (2, 6, 9)];
         let restarted_later = [(0, 1, 3), (1, 2, 3), (2, 3, 3), (0, 4, 4)];
         let replaced = [(0, 1, 9), (1, 2, 5), (2, 6, 9), (3, 7, 9)];
-        for voters in [&lost_later[..], &restarted_later, &replaced] {
-            assert_eq!(ballot_of(voters).winner(), Some(()), "{voters:?}");
+        for nodes in [&lost_later[..], &restarted_later, &replaced] {
+            assert_eq!(ballot_of(nodes).winner(), Some(()), "{nodes:?}");
         }
     }
 

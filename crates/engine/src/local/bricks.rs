@@ -158,8 +158,8 @@ impl LocalNode {
     }
 
     fn cutter(&self, Form { dtype, tiling, rim }: &Form) -> Option<(RimCutter, RimPart)> {
-        let RimOrder { rim, keeper } = rim.clone()?;
-        let part = RimPart::of(self.me().id, keeper);
+        let RimOrder { rim, author } = rim.clone()?;
+        let part = RimPart::of(self.me().id, author);
         Some((RimCutter::new(&self.store, rim, (*dtype, tiling.clone()), part.has_cells()), part))
     }
 

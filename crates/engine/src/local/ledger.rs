@@ -1,13 +1,13 @@
 //! The one account of a node's `--memory`, from which every use takes what the others leave.
 //!
-//! **Why no wait can close a circle.** A holder of one [`Use`] waits only for uses that come later, on
+//! **Why no wait can close a circle.** An owner of one [`Use`] waits only for uses that come later, on
 //! any node. A use that holds nothing is granted its next ordinary request, whatever the others hold. So
 //! the last use always goes on, and gives its memory back; then so does the one before it, and so on.
 //!
 //! **Why the total is bounded.** Any other request must fit under the [ceilings](CEILINGS), which leave
 //! room for those first ones. A first request that is larger than an ordinary one must fit in the
 //! memory, and other work drains until it does. If that comes to a standstill, a job is
-//! [refused](Shortage), which also breaks any circle. What is only [kept](Keeper) gives way to all.
+//! [refused](Shortage), which also breaks any circle. What is only [kept](KeptUse) gives way to all.
 
 use std::{
     cmp::Reverse,
@@ -45,7 +45,7 @@ const STANDSTILL: Duration = Duration::from_millis(250);
 const OWN_PATIENCE: Duration = Duration::from_secs(2);
 /// The same if other jobs are. The oldest waits twice as long, so that the others give way to it.
 const PATIENCE: Duration = Duration::from_secs(15);
-/// What a [`Keeper`] may have however much is reserved.
+/// What a [`KeptUse`] may have however much is reserved.
 const LEAST_KEPT_BYTES: u64 = 4 << 20;
 
 /// What memory is for, in the order in which one may wait for another.
@@ -109,7 +109,7 @@ impl Use {
 
 /// What holds memory without waiting for it, and can drop what it holds. The first goes first.
 #[derive(Clone, Copy)]
-pub enum Keeper {
+pub enum KeptUse {
     /// It has the room that the others leave.
     Stretches,
     /// Its values are dear, so the ceilings share what it leaves.
@@ -167,7 +167,7 @@ struct State {
 
 pub struct Ledger {
     pub bytes: u64,
-    /// What each [`Keeper`] holds now.
+    /// What each [`KeptUse`] holds now.
     kept: [AtomicU64; 2],
     /// Told when a reservation needs some of that.
     pub overdrawn: Notify,
@@ -194,17 +194,17 @@ impl Ledger {
         self.bytes / PARTS * purpose.most_parts()
     }
 
-    /// The most that a keeper may hold now.
-    pub fn room_for(&self, keeper: Keeper) -> u64 {
-        let room = match keeper {
-            Keeper::Stretches => self.limit(),
-            Keeper::Memo => self.total(),
+    /// The most that such a use may hold now.
+    pub fn room_for(&self, kept_use: KeptUse) -> u64 {
+        let room = match kept_use {
+            KeptUse::Stretches => self.limit(),
+            KeptUse::Memo => self.total(),
         };
         room.saturating_sub(self.state.lock().held()).max(LEAST_KEPT_BYTES)
     }
 
-    pub fn note_kept(&self, keeper: Keeper, bytes: u64) {
-        self.kept[keeper as usize].store(bytes, Relaxed);
+    pub fn note_kept(&self, kept_use: KeptUse, bytes: u64) {
+        self.kept[kept_use as usize].store(bytes, Relaxed);
     }
 
     pub fn is_wanted(&self, purpose: Use) -> bool {
@@ -266,13 +266,13 @@ impl Ledger {
 
     /// What may keep a first request from ever fitting, and how long to hope that it will not.
     fn obstacle(&self, state: &State, entry: &Entry) -> Option<(Shortage, Duration)> {
-        let (mut own, mut all, mut holders) = (entry.bytes, entry.bytes, Vec::new());
+        let (mut own, mut all, mut owners) = (entry.bytes, entry.bytes, Vec::new());
         let mut has_parity = false;
         for (&(job, purpose), &bytes) in &state.held_by_job {
             if purpose < entry.queue.purpose {
                 (own, all) = (own + u64::from(job == entry.job) * bytes, all + bytes);
                 has_parity |= job == entry.job && purpose.is_for_parity();
-                holders.push(job);
+                owners.push(job);
             }
         }
         // Later uses always end, and their job's earlier ones may end with them.
@@ -285,8 +285,8 @@ impl Ledger {
             let shortage = if has_parity { Shortage::Passing } else { Shortage::Own(own) };
             return (!gets_on(entry.job)).then_some((shortage, OWN_PATIENCE));
         }
-        let is_oldest = holders.iter().all(|&job| job >= entry.job);
-        (all > self.total() && !holders.into_iter().any(gets_on))
+        let is_oldest = owners.iter().all(|&job| job >= entry.job);
+        (all > self.total() && !owners.into_iter().any(gets_on))
             .then_some((Shortage::Passing, PATIENCE * (1 + u32::from(is_oldest))))
     }
 
@@ -329,7 +329,7 @@ impl Ledger {
 
     /// What the ceilings are parts of.
     fn limit(&self) -> u64 {
-        self.total().saturating_sub(self.kept[Keeper::Memo as usize].load(Relaxed))
+        self.total().saturating_sub(self.kept[KeptUse::Memo as usize].load(Relaxed))
     }
 
     /// Whether so many more bytes stay under every ceiling that counts them, raised by `extra_parts`.

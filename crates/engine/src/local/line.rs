@@ -18,7 +18,7 @@ pub struct Line<Rank> {
     arrivals: AtomicU64,
 }
 
-/// A place is taken until this is dropped.
+/// A position is taken until this is dropped.
 struct Waiting<'a, Rank: Ord>(&'a Line<Rank>, (Rank, u64));
 
 impl<Rank: Ord> Drop for Waiting<'_, Rank> {
@@ -28,12 +28,13 @@ impl<Rank: Ord> Drop for Waiting<'_, Rank> {
 }
 
 impl<Rank: Ord> Line<Rank> {
-    /// Adds or removes one place.
+    /// Adds or removes one position.
     fn change<T>(&self, change: impl FnOnce(&mut BTreeMap<(Rank, u64), watch::Sender<bool>>) -> T) {
         let mut waiting = self.waiting.lock();
         change(&mut waiting);
-        for (place, is_first) in waiting.values().zip([true, false]) {
-            place.send_if_modified(|was_first| std::mem::replace(was_first, is_first) != is_first);
+        for (position, is_first) in waiting.values().zip([true, false]) {
+            position
+                .send_if_modified(|was_first| std::mem::replace(was_first, is_first) != is_first);
         }
     }
 }
@@ -41,10 +42,10 @@ impl<Rank: Ord> Line<Rank> {
 impl<Rank: Ord + Copy> Line<Rank> {
     /// Waits for a `turn`, and stands back whenever a lower rank wants one too.
     pub async fn wait<F: Future>(&self, rank: Rank, turn: impl Fn() -> F) -> F::Output {
-        let place = (rank, self.arrivals.fetch_add(1, Relaxed));
+        let position = (rank, self.arrivals.fetch_add(1, Relaxed));
         let (sender, mut news) = watch::channel(false);
-        self.change(|waiting| waiting.insert(place, sender));
-        let _waiting = Waiting(self, place);
+        self.change(|waiting| waiting.insert(position, sender));
+        let _waiting = Waiting(self, position);
         loop {
             drop(news.wait_for(|&is_first| is_first).await);
             tokio::select! {

@@ -7,7 +7,7 @@ use halocline_platform::{Account, Activity, Priority, Share};
 
 use super::{
     Reservation,
-    ledger::{Keeper, Ledger, Shortage, Use},
+    ledger::{KeptUse, Ledger, Shortage, Use},
 };
 
 /// The longest chain of exchanges in one formula.
@@ -61,7 +61,7 @@ fn refusal(ledger: &Ledger, bytes: u64) -> Error {
 #[derive(Clone)]
 pub struct KeptRoom {
     ledger: Arc<Ledger>,
-    keeper: Keeper,
+    kept_use: KeptUse,
     /// The most that it ever is.
     pub most_bytes: u64,
 }
@@ -69,12 +69,12 @@ pub struct KeptRoom {
 impl KeptRoom {
     /// What it is now. It shrinks when [reservations](Memory::overdrawn) need the memory.
     pub fn bytes(&self) -> u64 {
-        self.ledger.room_for(self.keeper).min(self.most_bytes)
+        self.ledger.room_for(self.kept_use).min(self.most_bytes)
     }
 
     /// Says how much is kept.
     pub fn note(&self, bytes: u64) {
-        self.ledger.note_kept(self.keeper, bytes);
+        self.ledger.note_kept(self.kept_use, bytes);
     }
 }
 
@@ -102,7 +102,8 @@ impl Memory {
     pub fn new(bytes: u64) -> Self {
         let ledger = Ledger::new(bytes);
         let of = |purpose| MemoryUse { ledger: ledger.clone(), purpose };
-        let kept = |keeper| KeptRoom { ledger: ledger.clone(), keeper, most_bytes: bytes / 16 * 3 };
+        let kept =
+            |kept_use| KeptRoom { ledger: ledger.clone(), kept_use, most_bytes: bytes / 16 * 3 };
         Self {
             clients: of(Use::Clients),
             rows: of(Use::Rows),
@@ -113,8 +114,8 @@ impl Memory {
             import_checks: of(Use::ImportChecks),
             rebuilds: of(Use::Rebuilds),
             replies: of(Use::Replies),
-            memo: kept(Keeper::Memo),
-            stretches: kept(Keeper::Stretches),
+            memo: kept(KeptUse::Memo),
+            stretches: kept(KeptUse::Stretches),
             totals_bytes: bytes / 16,
             ledger,
         }
@@ -126,7 +127,7 @@ impl Memory {
         MemoryUse { ledger: self.ledger.clone(), purpose }
     }
 
-    /// For a step of answering a client's request. Its holders may wait for steps with higher numbers.
+    /// For a step of answering a client's request. Its owners may wait for steps with higher numbers.
     pub fn request_step(&self, number: u8) -> MemoryUse {
         MemoryUse { ledger: self.ledger.clone(), purpose: Use::Request(number) }
     }
@@ -143,7 +144,7 @@ impl Memory {
 
     #[cfg(test)]
     pub fn unreserved(&self) -> u64 {
-        self.ledger.room_for(Keeper::Stretches)
+        self.ledger.room_for(KeptUse::Stretches)
     }
 
     /// Room for stretches that are asked for early, if there is any now.
@@ -258,7 +259,7 @@ mod tests {
         let huge = memory.inputs.reserve_share(large(1), 900 * MIB).map(|it| (it, start.elapsed()));
         let (((held, waited), ()), _rest) = (tokio::join!(huge, draining), others);
         assert_eq!(waited, Duration::from_millis(100 * (64 - 15)));
-        // Its holder now needs more than is left, and nothing will come free until it has that.
+        // Its owner now needs more than is left, and nothing will come free until it has that.
         let more = memory.buffers.reserve_share(large(1), 500 * MIB);
         assert!(timeout(Duration::from_secs(1), more).await.is_ok());
         drop(held);

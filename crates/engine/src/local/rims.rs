@@ -17,11 +17,11 @@ pub enum RimPart {
 }
 
 impl RimPart {
-    /// This node's part, if a `keeper` alone has the cells.
-    pub fn of(me: NodeId, keeper: Option<NodeId>) -> Self {
-        match keeper {
+    /// This node's part, if an `author` alone has the cells.
+    pub fn of(me: NodeId, author: Option<NodeId>) -> Self {
+        match author {
             None => Self::EachCopy,
-            Some(keeper) if keeper == me => Self::OnlyCopy,
+            Some(author) if author == me => Self::OnlyCopy,
             Some(_) => Self::Hashes,
         }
     }
@@ -60,19 +60,19 @@ impl LocalNode {
         let starts =
             layout.cuts.iter().zip(layout.position(brick)).map(|(it, at)| it.cells(at).start);
         let rim = self.rim_of(layout).filter(|_| starts.eq(cells.start()))?;
-        // A version lists them in this order, so the keeper is the one that will be asked for halos.
+        // A version lists them in this order, so the author is the one that will be asked for halos.
         let mut members = members.to_vec();
         members.sort_by_key(|peer| peer.id);
         let in_turn = ReplicaSet::of_members(members).choose(Choice::turn(layout.turn_of(brick)));
-        let keeper = Some(in_turn.first()?.id).filter(|_| !self.all_keep_rims(layout));
-        Some(RimOrder { rim, keeper })
+        let author = Some(in_turn.first()?.id).filter(|_| !self.all_keep_rims(layout));
+        Some(RimOrder { rim, author })
     }
 
     /// How to store a rim that this node has cut for a job.
     pub(crate) fn rim_terms(&self, job: JobId, part: RimPart) -> RimTerms {
         let percent = match part {
             RimPart::Hashes => Rim::HASHES_PERCENT,
-            RimPart::OnlyCopy => Rim::keepers_percent(self.catalog.copies()),
+            RimPart::OnlyCopy => Rim::authors_percent(self.catalog.copies()),
             RimPart::EachCopy => Rim::MOST_PERCENT,
         };
         let allowance = match self.settings.rims {

@@ -19,7 +19,7 @@ pub struct Settings {
     pub trust_checks_within: Duration,
     /// How many nodes a coordinator speaks to itself. They pass its assignments on to any others.
     pub lines: usize,
-    /// When a brick's voters share the reading of it.
+    /// When a brick's workers share the reading of it.
     pub sharing: Sharing,
     /// Which outputs get parity in place of copies, of the jobs that leave that to this node.
     pub striping: Striping,
@@ -51,10 +51,10 @@ pub enum Striping {
     Always,
 }
 
-/// When one voter reads tiles, and the others take them from its memory.
+/// When one worker reads tiles, and the others take them from its memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sharing {
-    /// Each voter reads its own disk.
+    /// Each worker reads its own disk.
     Never,
     /// In large jobs, for bricks that are not cached, while the disk is busier than the cores.
     WhenUseful,

@@ -123,8 +123,8 @@ pub async fn scratch_files(probe: &Probe, bytes: u64, names: u64) -> Result<Vec<
 /// A block that a disk can neither compress nor skip.
 pub fn noise(bytes: u64) -> Buffer {
     let mut block = Buffer::new(bytes as usize);
-    for (place, bytes) in block.chunks_exact_mut(size_of::<Digest>()).enumerate() {
-        bytes.copy_from_slice(&Digest::of(&place.to_le_bytes()).0);
+    for (position, bytes) in block.chunks_exact_mut(size_of::<Digest>()).enumerate() {
+        bytes.copy_from_slice(&Digest::of(&position.to_le_bytes()).0);
     }
     block
 }

@@ -42,8 +42,8 @@ impl Probe {
 
     /// Drops every live copy of a version from its node's page cache.
     pub async fn evict(&self, version: &Version) -> Result<Vec<Timing>> {
-        let holders = self.holders(version).await?;
-        self.run_all(holders.into_iter().map(|(node, shards)| (node, Test::Evict { shards }))).await
+        let by_node = self.shards_by_node(version).await?;
+        self.run_all(by_node.into_iter().map(|(node, shards)| (node, Test::Evict { shards }))).await
     }
 
     /// Times the nodes that store a version as they read from its files, and meanwhile write and
@@ -54,11 +54,11 @@ impl Probe {
         read_bytes: u64,
         write_bytes: u64,
     ) -> Result<Vec<Timing>> {
-        let holders = self.holders(version).await?;
-        let count = holders.len().max(1) as u64;
+        let by_node = self.shards_by_node(version).await?;
+        let count = by_node.len().max(1) as u64;
         let (read_bytes, write_bytes) = (read_bytes / count, write_bytes / count);
         let test = |(node, shards)| (node, Test::Disk { shards, read_bytes, write_bytes });
-        self.run_all(holders.into_iter().map(test)).await
+        self.run_all(by_node.into_iter().map(test)).await
     }
 
     /// Times every live node as it downloads from a few others. A lone node has no timing.
@@ -67,8 +67,8 @@ impl Probe {
         if nodes.len() < 2 {
             return Ok(Vec::new());
         }
-        let test = |(place, node): (usize, &Peer)| {
-            let others = nodes[place + 1..].iter().chain(&nodes[..place]);
+        let test = |(position, node): (usize, &Peer)| {
+            let others = nodes[position + 1..].iter().chain(&nodes[..position]);
             (
                 node.clone(),
                 Test::Network { from: others.cycle().take(DOWNLOADS).cloned().collect() },
@@ -83,17 +83,17 @@ impl Probe {
     }
 
     /// The live nodes that store part of a version, and the shards that each has.
-    async fn holders(&self, version: &Version) -> Result<BTreeMap<Peer, Vec<ShardId>>> {
+    async fn shards_by_node(&self, version: &Version) -> Result<BTreeMap<Peer, Vec<ShardId>>> {
         let located = self.catalog.locate(version.cells, None).await?;
-        let mut holders = BTreeMap::<_, Vec<_>>::new();
+        let mut by_node = BTreeMap::<_, Vec<_>>::new();
         for &index in located.manifests.keys() {
             for node in located.placement.replicas(index) {
-                holders.entry(node).or_default().push(version.cells.shard(index));
+                by_node.entry(node).or_default().push(version.cells.shard(index));
             }
         }
         let live = self.live_nodes().await?;
-        holders.retain(|node, _| live.contains(node));
-        Ok(holders)
+        by_node.retain(|node, _| live.contains(node));
+        Ok(by_node)
     }
 
     /// Each test is sent only once, because a second one would compete with the first.

@@ -14,7 +14,7 @@ use halocline_core::{Canvas, Choice, Digest, ErrorKind, Region, Result, ensure, 
 use crate::{
     local::{LocalNode, errand, user_number},
     reader::{crowds::Crowds, pieces::pieces},
-    source::{Run, Source, run_length},
+    source::{Source, TileRun, run_length},
     wire::{Named, StoredTile},
 };
 
@@ -41,7 +41,7 @@ impl Reader {
     pub async fn read(&self, user: &str, version: &Version, region: &Region) -> Result<Vec<u8>> {
         check(version, region)?;
         let cells = Arc::new(Canvas::new(region, version.schema.dtype.size()));
-        let read = |source: Source, run: Run| {
+        let read = |source: Source, run: TileRun| {
             let canvas = cells.clone();
             let paste = move |tile: &StoredTile, cells: &[u8]| {
                 canvas.paste(&tile.region, cells);
@@ -74,7 +74,7 @@ impl Reader {
     ) -> Result<Vec<Bytes>> {
         check(version, region)?;
         let schema = Arc::new(version.schema.clone());
-        let read = |source: Source, run: Run| {
+        let read = |source: Source, run: TileRun| {
             let schema = schema.clone();
             async move { source.read_stored(&run, false, move |tiles| pieces(&schema, tiles)).await? }
         };
@@ -96,7 +96,7 @@ impl Reader {
     /// nothing, and no later read shares an answer from before it.
     pub async fn check_copies(&self, user: &str, version: &Version, region: &Region) -> Result<()> {
         check(version, region)?;
-        let read = |source: Source, run: Run| async move {
+        let read = |source: Source, run: TileRun| async move {
             source.check_copies(&run).await;
             Ok(())
         };
@@ -111,7 +111,7 @@ impl Reader {
         user: &str,
         (version, region): (&Version, &Region),
         least_run: usize,
-        read: impl Fn(Source, Run) -> F,
+        read: impl Fn(Source, TileRun) -> F,
     ) -> Result<Vec<T>> {
         let read = &read;
         let read_all = |located: &Located| {
@@ -161,7 +161,7 @@ impl Reader {
         (Version { cells, layout, schema, .. }, region): (&Version, &Region),
         located: &Located,
         least_run: usize,
-    ) -> Result<Vec<(Source, Run)>> {
+    ) -> Result<Vec<(Source, TileRun)>> {
         let (local, account) = (&self.local, errand(user_number(user)));
         let tiling =
             |brick, cells| layout.tiling(&layout.clip(brick, cells).expect("it is touched"));
@@ -175,7 +175,7 @@ impl Reader {
             let replicas = local.replicas(&located.placement, index);
             let name = Named::InManifest { manifest, brick };
             let length = longest.min(run_length(&tiling(brick, &schema.region)));
-            for run in Run::all(name, schema.dtype, tiling(brick, region)).split(length) {
+            for run in TileRun::all(name, schema.dtype, tiling(brick, region)).split(length) {
                 // The readers of a popular brick are spread over its replicas.
                 let nodes = replicas.choose(Choice::turn(local.platform.host.random()));
                 let source = Source::new(local, cells.shard(index), &nodes, &account)

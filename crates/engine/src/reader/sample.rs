@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use crate::{
     local::{errand, user_number},
     reader::Reader,
-    source::{Run, Source, run_length},
+    source::{Source, TileRun, run_length},
     timeouts,
     wire::{EncodedCells, GetSample, Named, StoredTile},
 };
@@ -31,7 +31,8 @@ impl Reader {
     ) -> Result<Vec<u8>> {
         let Version { schema, layout, name, number, .. } = version;
         let (whole, size) = (check(picks, &schema.region)?, schema.dtype.size());
-        let runs = Runs::new(picks, |axis, cell| layout.cuts[axis].bricks(&(cell..cell + 1)).start);
+        let runs =
+            PickGroups::new(picks, |axis, cell| layout.cuts[axis].bricks(&(cell..cell + 1)).start);
         let parts: Vec<Region> = (0..runs.count()).map(|part| runs.part(part)).collect();
         let shards: BTreeSet<_> =
             parts.iter().flat_map(|part| layout.shards(&hull(picks, part))).collect();
@@ -87,7 +88,8 @@ impl Reader {
         let picker = Picker::new(dtype, tiling.clone(), picks)?;
         let number = |tile| tiling.positions().place(&picker.tile(tile).0);
         let tiles = (0..picker.runs.count()).map(number).collect();
-        let all = Run { brick: Named::InManifest { manifest, brick }, dtype, part: tiling, tiles };
+        let all =
+            TileRun { brick: Named::InManifest { manifest, brick }, dtype, part: tiling, tiles };
         let (source, picker) =
             (Source::rebuilt(&self.local, shard, &errand(user)), Arc::new(Mutex::new(picker)));
         for run in all.split(run_length(&all.part)) {
@@ -125,7 +127,7 @@ struct Picker {
     tiling: Tiling,
     picks: Vec<Vec<u64>>,
     whole: Region,
-    runs: Runs,
+    runs: PickGroups,
     cells: Vec<u8>,
 }
 
@@ -133,7 +135,7 @@ impl Picker {
     fn new(dtype: DType, tiling: Tiling, picks: Vec<Vec<u64>>) -> Result<Self> {
         let whole = check(&picks, &tiling.region)?;
         let tile = |axis, cell| tiling.touching(&tiling.region.with(axis, cell..cell + 1));
-        let runs = Runs::new(&picks, |axis, cell| tile(axis, cell).0[axis].start);
+        let runs = PickGroups::new(&picks, |axis, cell| tile(axis, cell).0[axis].start);
         let cells = vec![0; whole.cells() as usize * dtype.size()];
         Ok(Self { dtype, tiling, picks, whole, runs, cells })
     }
@@ -161,10 +163,10 @@ impl Picker {
             before(range.start)..before(range.end)
         };
         let part = self.picks.iter().zip(&region.0).map(inside).collect();
-        let places = within(&self.picks, &part).zip(&region.0).fold(vec![0], spread);
+        let positions = within(&self.picks, &part).zip(&region.0).fold(vec![0], spread);
         let size = self.dtype.size();
-        let cell = |place: u64| &cells[place as usize * size..][..size];
-        let picked: Vec<u8> = places.into_iter().flat_map(cell).copied().collect();
+        let cell = |position: u64| &cells[position as usize * size..][..size];
+        let picked: Vec<u8> = positions.into_iter().flat_map(cell).copied().collect();
         copy_cells((&part, &picked), (&self.whole, &mut self.cells), size);
     }
 
@@ -173,16 +175,19 @@ impl Picker {
     }
 }
 
-/// Extends places in C order by one more axis, which has this range and these picks.
+/// Extends positions in C order by one more axis, which has this range and these picks.
 fn spread(outer: Vec<u64>, (picks, range): (&[u64], &Range<u64>)) -> Vec<u64> {
-    let place = |outer, pick| outer * (range.end - range.start) + (pick - range.start);
-    outer.into_iter().flat_map(|outer| picks.iter().map(move |pick| place(outer, pick))).collect()
+    let position = |outer, pick| outer * (range.end - range.start) + (pick - range.start);
+    outer
+        .into_iter()
+        .flat_map(|outer| picks.iter().map(move |pick| position(outer, pick)))
+        .collect()
 }
 
 /// Each axis's picks, cut into the runs that share a brick, or a tile.
-struct Runs(Vec<Vec<Range<u64>>>);
+struct PickGroups(Vec<Vec<Range<u64>>>);
 
-impl Runs {
+impl PickGroups {
     fn new(picks: &[Vec<u64>], home: impl Fn(usize, u64) -> u64) -> Self {
         let cut = |(axis, picks): (usize, &Vec<u64>)| {
             let mut end = 0;

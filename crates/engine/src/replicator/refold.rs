@@ -50,8 +50,8 @@ pub async fn refold(
         let keys = Vec::from_iter(entries.iter().map(|it| it.unwrap_or_default().key));
         let key = parity.key(number, &keys);
         let entry = match local.store.find(key.cache_key).filter(|(entry, _)| entry.key == key) {
-            Some((entry, holder)) if restorer.check(holder, entry).await.is_some() => {
-                alike.push((entry, holder));
+            Some((entry, folder)) if restorer.check(folder, entry).await.is_some() => {
+                alike.push((entry, folder));
                 entry
             }
             _ => fold(number).await?,
@@ -60,9 +60,9 @@ pub async fn refold(
     }
     // Bricks with the same keys may have other bytes, which only the manifest's hash can show.
     let are_same = manifest.hash() == hash;
-    for (entry, holder) in alike {
+    for (entry, folder) in alike {
         if are_same {
-            restorer.link((entry, holder), entry, shard).await?;
+            restorer.link((entry, folder), entry, shard).await?;
         } else {
             manifest.0.insert(entry.key.brick, fold(entry.key.brick).await?);
         }

@@ -192,15 +192,18 @@ impl Replicator {
             locks: KeyLocks::default(),
             lines: Default::default(),
         };
-        let mut places = Vec::new();
+        let mut positions = Vec::new();
         for (rank, set) in sets.iter().enumerate() {
-            let is_lacking = |&place: &usize| !whole.contains(&set.shards[place].0);
-            places.extend((0..set.shards.len()).filter(is_lacking).map(|place| (rank, place)));
+            let is_lacking = |&position: &usize| !whole.contains(&set.shards[position].0);
+            positions
+                .extend((0..set.shards.len()).filter(is_lacking).map(|position| (rank, position)));
         }
-        places.sort_by_key(|&(rank, place)| (rank, setbacks.failed_at(sets[rank].shards[place].0)));
-        let look_up = |(rank, place): (usize, usize)| {
+        positions.sort_by_key(|&(rank, position)| {
+            (rank, setbacks.failed_at(sets[rank].shards[position].0))
+        });
+        let look_up = |(rank, position): (usize, usize)| {
             let HeldSet { id, others, shards, sizes, is_striped, .. } = sets[rank];
-            let ((shard, hash), bytes) = (shards[place], sizes[place]);
+            let ((shard, hash), bytes) = (shards[position], sizes[position]);
             let source = Source::new(&self.local, shard, others, &account)
                 .striped(*is_striped && !Stripe::is_parity(shard.index))
                 .spread();
@@ -209,7 +212,8 @@ impl Replicator {
             async move { (it.source.manifest(hash).await, it) }
         };
         let (began, queue) = (Instant::now(), &queue);
-        let places = stream::iter(places).take_while(|_| ready(began.elapsed() < REPAIR_SLICE));
+        let positions =
+            stream::iter(positions).take_while(|_| ready(began.elapsed() < REPAIR_SLICE));
         let repair = |(manifest, it): (Result<Manifest>, Lacking)| async move {
             let set = sets.iter().find(|set| set.id == it.set)?;
             let may_start = |_: &Head| !self.must_give_way(set, returning_since);
@@ -225,7 +229,7 @@ impl Replicator {
             }
             Some((it.set, it.shard, result))
         };
-        let repairs = places.map(look_up).buffered(SHARDS_AT_ONCE).map(repair);
+        let repairs = positions.map(look_up).buffered(SHARDS_AT_ONCE).map(repair);
         let results: Vec<_> = repairs.buffer_unordered(SHARDS_AT_ONCE).collect().boxed().await;
 
         let mut outcomes = BTreeMap::<_, Option<Error>>::new();

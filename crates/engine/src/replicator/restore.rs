@@ -78,10 +78,10 @@ impl Restorer {
 
     /// Gives a shard a brick that this node has in another, under a name with the same hash.
     pub async fn link(&self, from: (Entry, ShardId), entry: Entry, into: ShardId) -> Result<Brick> {
-        let ((held, holder), account) = (from, self.account.clone());
+        let ((held, folder), account) = (from, self.account.clone());
         assert_eq!(held.hash, entry.hash, "a link does not change a brick's contents");
-        self.local.store.check_has(holder, [&held])?;
-        let link = move |it: &Store| it.link(&it.brick(holder, held, &account)?, into, entry);
+        self.local.store.check_has(folder, [&held])?;
+        let link = move |it: &Store| it.link(&it.brick(folder, held, &account)?, into, entry);
         self.local.store.blocking(link).await
     }
 
@@ -97,8 +97,8 @@ impl Restorer {
     }
 
     /// Whether it has written a brick, or read it through.
-    pub fn has_checked(&self, holder: ShardId, entry: Entry) -> bool {
-        self.sound.lock().contains(&(holder, entry))
+    pub fn has_checked(&self, folder: ShardId, entry: Entry) -> bool {
+        self.sound.lock().contains(&(folder, entry))
     }
 
     async fn replace(&self, source: &Source, entry: Entry, into: ShardId) -> Result<u64> {
@@ -112,11 +112,11 @@ impl Restorer {
     }
 
     async fn share(&self, entry: Entry, into: ShardId) -> Option<u64> {
-        let from @ (held, holder) = self.local.store.holder(entry).filter(|_| self.may_share)?;
-        self.check(holder, held).await?;
+        let from @ (held, folder) = self.local.store.locate(entry).filter(|_| self.may_share)?;
+        self.check(folder, held).await?;
         // A row's cells decide its bytes.
         if self.is_for_places && !Stripe::is_parity(into.index) {
-            let forms = self.local.read_forms(holder, held, &self.account).await.ok()?;
+            let forms = self.local.read_forms(folder, held, &self.account).await.ok()?;
             self.covered_forms(entry, into).await.filter(|covered| *covered == forms)?;
         }
         Some(self.link(from, entry, into).await.ok()?.stored_bytes())
@@ -174,23 +174,23 @@ impl Restorer {
         contents: &Contents,
     ) -> Option<Inheritance> {
         let mut offers = Vec::new();
-        for (other, holder) in if self.may_share { others } else { Vec::new() } {
-            let tiles = self.shared_tiles(holder, other, contents).await;
-            offers.extend(tiles.map(|tiles| (tiles, other, holder)));
+        for (other, folder) in if self.may_share { others } else { Vec::new() } {
+            let tiles = self.shared_tiles(folder, other, contents).await;
+            offers.extend(tiles.map(|tiles| (tiles, other, folder)));
         }
-        let (tiles, other, holder) = offers.into_iter().min_by_key(|it| Reverse(it.0.len()))?;
-        self.check(holder, other).await?;
-        Some(Inheritance { brick: self.open_undamaged(holder, other).await?, tiles })
+        let (tiles, other, folder) = offers.into_iter().min_by_key(|it| Reverse(it.0.len()))?;
+        self.check(folder, other).await?;
+        Some(Inheritance { brick: self.open_undamaged(folder, other).await?, tiles })
     }
 
     /// None if there are none.
     async fn shared_tiles(
         &self,
-        holder: ShardId,
+        folder: ShardId,
         other: Entry,
         contents: &Contents,
     ) -> Option<Vec<Vec<u64>>> {
-        let brick = self.open_undamaged(holder, other).await?;
+        let brick = self.open_undamaged(folder, other).await?;
         let (old, new) = (brick.contents(), contents);
         if (old.dtype, old.tiling.region.0.len()) != (new.dtype, new.tiling.region.0.len()) {
             return None;
@@ -204,17 +204,17 @@ impl Restorer {
     }
 
     /// None unless all of a brick is sound.
-    pub(super) async fn check(&self, holder: ShardId, entry: Entry) -> Option<()> {
-        if !self.has_checked(holder, entry) {
-            self.local.check_brick(holder, entry, &self.account).await.ok()?;
-            self.sound.lock().insert((holder, entry));
+    pub(super) async fn check(&self, folder: ShardId, entry: Entry) -> Option<()> {
+        if !self.has_checked(folder, entry) {
+            self.local.check_brick(folder, entry, &self.account).await.ok()?;
+            self.sound.lock().insert((folder, entry));
         }
         Some(())
     }
 
-    async fn open_undamaged(&self, holder: ShardId, entry: Entry) -> Option<Brick> {
+    async fn open_undamaged(&self, folder: ShardId, entry: Entry) -> Option<Brick> {
         let account = self.account.clone();
-        let opening = self.local.store.blocking(move |store| store.brick(holder, entry, &account));
+        let opening = self.local.store.blocking(move |store| store.brick(folder, entry, &account));
         opening.await.ok().filter(|brick| !brick.is_damaged())
     }
 }

@@ -122,17 +122,18 @@ impl Replicator {
         };
         report(0);
         let (due, mut has_failed) = (schedule.due(&waiting), false);
-        for (place, file) in files.into_iter().take(due).enumerate() {
+        for (position, file) in files.into_iter().take(due).enumerate() {
             // After a long stop everything is late, and is read as fast as repair's share allows.
-            if schedule.slots_left(waiting[place].age) > 1 {
-                sleep_until(start + schedule.slot.mul_f64(0.9 * place as f64 / due as f64)).await;
+            if schedule.slots_left(waiting[position].age) > 1 {
+                sleep_until(start + schedule.slot.mul_f64(0.9 * position as f64 / due as f64))
+                    .await;
             }
             if let Err(error) = self.check_file(file).await {
                 tracing::warn!("the scrub could not check a file: {error}");
                 has_failed = true;
             }
             if !has_failed {
-                report(place + 1);
+                report(position + 1);
             }
         }
         Ok(())
@@ -161,8 +162,8 @@ impl Replicator {
             };
             let sets = holdings.sets.into_iter();
             let shards = Vec::from_iter(sets.flat_map(|it| zip(it.shards, repeat(it.is_striped))));
-            for (place, &((shard, manifest), is_striped)) in shards.iter().enumerate() {
-                sleep_until(start + round.mul_f64(place as f64 / shards.len() as f64)).await;
+            for (position, &((shard, manifest), is_striped)) in shards.iter().enumerate() {
+                sleep_until(start + round.mul_f64(position as f64 / shards.len() as f64)).await;
                 let entries = self.open_each_brick(shard, manifest).await.unwrap_or_default();
                 if is_striped && !Stripe::is_parity(shard.index) {
                     find_misfits(&self.local, shard, entries).await;

@@ -27,8 +27,8 @@ impl LentTiles {
 impl Source {
     fn lent_key(&self, entry: Entry, number: u64) -> Option<Digest> {
         let is_borrowed = self.rebuilder.is_some() && !self.is_held;
-        // Voters that share their reading must ask for the same stretches.
-        let is_kept = is_borrowed && self.voters.is_none() && self.account.priority().is_small();
+        // Workers that share their reading must ask for the same stretches.
+        let is_kept = is_borrowed && self.sharers.is_none() && self.account.priority().is_small();
         is_kept.then(|| Digest::of_value(&(self.shard, entry.hash, number)))
     }
 

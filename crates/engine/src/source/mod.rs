@@ -3,7 +3,7 @@
 //!
 //! Bytes move in [runs](run) of tiles, as they are stored, and whoever decodes a tile checks its
 //! hash. A pass or a copy streams the tiles of an [`OpenBrick`]. A client's read asks for runs itself.
-//! The passes of a large job use the [supply], which reads each tile once for all their voters.
+//! The passes of a large job use the [supply], which reads each tile once for all their workers.
 //!
 //! A peer [serves](serve) a run with one turn on a core and some of its memory for replies, and
 //! waits for no other node, unless it is a proxy. So a taker may hold any turn and any other memory while it waits.
@@ -28,8 +28,8 @@ pub use self::{
     lent::LentTiles,
     open::{OpenBrick, Sequence},
     places::Places,
-    run::{Run, run_length},
-    supply::{Cache, Lane, Lockstep, Pace, Pinned, Supply, Turns, Voters},
+    run::{TileRun, run_length},
+    supply::{Cache, Lockstep, Pinned, Sharers, Slot, Stride, Supply, Turns},
 };
 use crate::{
     local::LocalNode,
@@ -49,7 +49,7 @@ pub struct Source {
     /// How this node's copy is opened.
     access: Access,
     /// The nodes that read the same tiles. Without them, it does not use the supply.
-    voters: Option<Voters>,
+    sharers: Option<Sharers>,
     /// None unless it may be a member of a stripe.
     rebuilder: Option<Arc<Rebuilder>>,
     /// Whether the stripe's other places rebuild its tiles for it.
@@ -62,14 +62,14 @@ impl Source {
     pub fn new(local: &LocalNode, shard: ShardId, nodes: &[Peer], account: &Account) -> Self {
         let peers = nodes.iter().filter(|&node| node != local.me()).cloned().collect();
         let (local, account) = (local.clone(), account.clone());
-        let (voters, rebuilder) = (None, None);
+        let (sharers, rebuilder) = (None, None);
         Self {
             local,
             shard,
             peers,
             is_held: false,
             access: Access::Read,
-            voters,
+            sharers,
             rebuilder,
             is_spread: false,
             account,
@@ -107,12 +107,12 @@ impl Source {
     }
 
     /// Says which nodes are about to read the same tiles as this one.
-    pub fn shared_with(self, voters: Option<Voters>) -> Self {
-        Self { voters, ..self }
+    pub fn shared_with(self, sharers: Option<Sharers>) -> Self {
+        Self { sharers, ..self }
     }
 
     /// All the nodes that may have it.
-    fn holders(&self) -> Vec<Peer> {
+    fn replicas(&self) -> Vec<Peer> {
         self.peers.iter().chain(self.is_held.then(|| self.local.me())).cloned().collect()
     }
 

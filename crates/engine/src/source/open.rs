@@ -22,7 +22,7 @@ use halocline_platform::Access;
 use halocline_store::{Brick, Buffer, Contents, Entry, Extents, Packer};
 
 pub use self::sequence::Sequence;
-use super::{Pinned, Run, Source, Voters, supply::Window};
+use super::{Pinned, Sharers, Source, TileRun, supply::Window};
 use crate::{
     local::Sharing,
     wire::{Named, StoredTile},
@@ -36,7 +36,7 @@ pub struct OpenBrick {
     contents: Contents,
     /// This node's copy.
     own: Option<Brick>,
-    /// Where its tiles are, if they come through a window. Its voters' requests use this too.
+    /// Where its tiles are, if they come through a window. Its sharers' requests use this too.
     extents: Option<Arc<Extents>>,
     /// Whether it was out of the page cache, and so may be worth sharing.
     is_cold: bool,
@@ -69,14 +69,14 @@ enum Awaited {
 impl OpenBrick {
     /// Opens this node's copy. It blocks.
     pub(super) fn on_disk(source: Source, entry: Entry) -> Result<Self> {
-        let Source { local, shard, access, voters, account, .. } = &source;
+        let Source { local, shard, access, sharers, account, .. } = &source;
         let own = local.store.open_brick(*shard, entry, *access, account)?;
         let extents =
-            (voters.is_some() || *access == Access::Uncached).then(|| own.extents().into());
-        if let (Some(voters), Some(extents)) = (voters, &extents) {
-            voters.supply.note_open((*shard, entry), extents);
+            (sharers.is_some() || *access == Access::Uncached).then(|| own.extents().into());
+        if let (Some(sharers), Some(extents)) = (sharers, &extents) {
+            sharers.supply.note_open((*shard, entry), extents);
         }
-        let is_cold = voters.as_ref().is_some_and(Voters::may_share)
+        let is_cold = sharers.as_ref().is_some_and(Sharers::may_share)
             && (local.settings.sharing == Sharing::Always || !own.seems_cached());
         let brick = Self::elsewhere(source, entry, own.contents().clone());
         Ok(Self { own: Some(own), extents, is_cold, ..brick })
@@ -105,12 +105,12 @@ impl OpenBrick {
         Self { arrived: (0..).zip(tiles).collect(), ..self }
     }
 
-    /// Has it read with these voters, even if this node has a copy. Call it before any tile is read.
-    pub fn read_with(&mut self, voters: Voters) {
+    /// Has it read with these sharers, even if this node has a copy. Call it before any tile is read.
+    pub fn read_with(&mut self, sharers: Sharers) {
         if let Some(extents) = self.own_extents() {
-            voters.supply.note_open((self.source.shard, self.entry), &extents);
+            sharers.supply.note_open((self.source.shard, self.entry), &extents);
         }
-        self.source.voters = Some(voters);
+        self.source.sharers = Some(sharers);
     }
 
     /// This node's copy, unless the brick is borrowed or pinned.
@@ -215,9 +215,9 @@ impl OpenBrick {
         self.last_sent.as_deref().or(own).unwrap_or_default()
     }
 
-    fn run(&self, tiles: Vec<u64>) -> Run {
+    fn run(&self, tiles: Vec<u64>) -> TileRun {
         let Contents { dtype, tiling, .. } = &self.contents;
-        Run { brick: Named::Entry(self.entry), dtype: *dtype, part: tiling.clone(), tiles }
+        TileRun { brick: Named::Entry(self.entry), dtype: *dtype, part: tiling.clone(), tiles }
     }
 
     fn fetch_alone(&mut self, number: u64) {

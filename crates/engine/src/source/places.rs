@@ -7,7 +7,7 @@ use halocline_core::{BrickId, Digest, Peer, Result, ShardId, Stripe, error};
 use halocline_platform::Account;
 use halocline_store::{Buffer, Entry, Manifest, parity::RowIndex};
 
-use super::{Run, Source};
+use super::{Source, TileRun};
 use crate::{
     local::{LocalNode, RowHead},
     wire::Named,
@@ -94,7 +94,7 @@ pub(super) async fn read_index(parity: &Source, rows: &Manifest, row: BrickId) -
     let entry = rows.entry(row)?;
     let contents = parity.open(entry).await?.contents().clone();
     let (mut bytes, mut cells) = (Vec::new(), Buffer::default());
-    for run in Run::all(Named::Entry(entry), contents.dtype, contents.tiling.clone()).split(1) {
+    for run in TileRun::all(Named::Entry(entry), contents.dtype, contents.tiling.clone()).split(1) {
         let slot = parity.read_stored(&run, true, |mut slots| slots.remove(0)).await?;
         contents.decode(&[run.tiles[0], 0], &slot.cells.encoded, &mut cells)?;
         bytes.extend_from_slice(&cells);

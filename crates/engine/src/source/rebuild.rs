@@ -30,7 +30,7 @@ use tokio::{
 };
 
 use super::{
-    Run, Source,
+    Source, TileRun,
     places::{Age, Places, read_index},
     run_length,
     supply::spawn,
@@ -123,7 +123,7 @@ fn member(index: &RowIndex, place: usize) -> Result<&Member> {
     member.ok_or_else(|| error!(Corrupt, "a row of parity lacks one of its bricks"))
 }
 
-fn brick_of(run: &Run) -> BrickId {
+fn brick_of(run: &TileRun) -> BrickId {
     match run.brick {
         Named::Entry(entry) => entry.key.brick,
         Named::InManifest { brick, .. } => brick,
@@ -183,7 +183,7 @@ impl Rebuilder {
     pub fn tiles<'a>(
         &'a self,
         source: &'a Source,
-        run: Run,
+        run: TileRun,
     ) -> BoxFuture<'a, Result<Vec<StoredTile>>> {
         Box::pin(async move {
             let brick = brick_of(&run);
@@ -211,7 +211,7 @@ impl Rebuilder {
     pub fn tiles_by_proxy<'a>(
         &'a self,
         source: &'a Source,
-        run: Run,
+        run: TileRun,
     ) -> BoxFuture<'a, Result<Vec<StoredTile>>> {
         Box::pin(async move {
             let (Source { local, account, .. }, turn) = (source, self.turns.fetch_add(1, Relaxed));
@@ -225,7 +225,7 @@ impl Rebuilder {
             let proxies = Vec::from_iter(places.filter(is_sound));
             if let Some(&proxy) = proxies.get(turn % proxies.len().max(1)) {
                 let errand =
-                    Errand { holders: Vec::new(), dtype: run.dtype, tiling: run.part.clone() };
+                    Errand { replicas: Vec::new(), dtype: run.dtype, tiling: run.part.clone() };
                 let call = GetTiles { errand: Some(errand), ..source.call_for(&run, false) };
                 // A late reply is waited for. This node's link may be why, and rebuilding would add to that.
                 tokio::select! {
@@ -332,7 +332,7 @@ impl Row {
         let has = |number: usize| first + number < contents.tiles.len();
         let tiles = numbers.iter().filter(|&&it| has(it)).map(|it| (first + it) as u64).collect();
         let brick = Named::InManifest { manifest: *manifest, brick };
-        let run = Run { brick, dtype: contents.dtype, part: contents.tiling.clone(), tiles };
+        let run = TileRun { brick, dtype: contents.dtype, part: contents.tiling.clone(), tiles };
         let mut sent = source.read_stored(&run, must_check, |tiles| tiles).await?.into_iter();
         let piece = |&number: &usize| {
             let encoded = has(number).then(|| sent.next())??.cells.encoded;

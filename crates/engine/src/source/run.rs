@@ -10,7 +10,7 @@ use crate::{
 };
 
 #[derive(Clone)]
-pub struct Run {
+pub struct TileRun {
     pub brick: Named,
     pub dtype: DType,
     /// The brick's cells that are wanted. Tiles may reach past them.
@@ -25,7 +25,7 @@ pub fn run_length(stored: &Tiling) -> usize {
     (BATCH_TILES * TILE_CELLS / stored.largest_tile()).min(64 * BATCH_TILES) as usize
 }
 
-impl Run {
+impl TileRun {
     /// All the tiles of a part of a brick. They must be [split](Self::split) before they are read.
     pub fn all(brick: Named, dtype: DType, part: Tiling) -> Self {
         Self { brick, dtype, tiles: (0..part.positions().cells()).collect(), part }
@@ -77,11 +77,11 @@ impl Source {
     /// Decodes and checks a run's tiles on a core, and shows each to `see` with its cells. That may
     /// refuse one, and may be shown one twice.
     ///
-    /// If a tile is wrong, each holder in turn is asked to check its own copy and send it. A damaged
+    /// If a tile is wrong, each replica in turn is asked to check its own copy and send it. A damaged
     /// copy is thus found, and repaired. Each tile is asked for alone, since no copy may have all sound.
     pub async fn read_checked(
         &self,
-        run: &Run,
+        run: &TileRun,
         see: impl Fn(&StoredTile, &[u8]) -> bool + Clone + Send + 'static,
     ) -> Result<Vec<StoredTile>> {
         let dtype = run.dtype;
@@ -106,7 +106,7 @@ impl Source {
 
     async fn read_again(
         &self,
-        tile: &Run,
+        tile: &TileRun,
         check: impl FnOnce(Vec<StoredTile>) -> Vec<Result<StoredTile, StoredTile>>
         + Clone
         + Send
@@ -124,20 +124,20 @@ impl Source {
         Err(error!(Corrupt, "a tile failed its checksum"))
     }
 
-    /// Has every holder check its copy of a run, and so find any damage in it.
-    pub async fn check_copies(&self, run: &Run) {
-        for holder in self.holders().into_iter().filter(|it| self.local.catalog.hears(it.id)) {
-            let is_held = holder == *self.local.me();
-            let alone = Self::new(&self.local, self.shard, &[holder], &self.account).held(is_held);
+    /// Has every replica check its copy of a run, and so find any damage in it.
+    pub async fn check_copies(&self, run: &TileRun) {
+        for replica in self.replicas().into_iter().filter(|it| self.local.catalog.hears(it.id)) {
+            let is_held = replica == *self.local.me();
+            let alone = Self::new(&self.local, self.shard, &[replica], &self.account).held(is_held);
             drop(alone.read_stored(run, true, drop).await);
         }
     }
 
     /// Gives a run's tiles to `take`, on a core. Whoever decodes them must check their hashes, even
-    /// if their holder `must_check` them too.
+    /// if their replica `must_check` them too.
     pub async fn read_stored<T: Send + 'static>(
         &self,
-        run: &Run,
+        run: &TileRun,
         must_check: bool,
         take: impl FnOnce(Vec<StoredTile>) -> T + Clone + Send + 'static,
     ) -> Result<T> {
@@ -157,7 +157,7 @@ impl Source {
     }
 
     /// Has a peer send a run.
-    pub(super) async fn fetch(&self, run: &Run, must_check: bool) -> Result<Vec<StoredTile>> {
+    pub(super) async fn fetch(&self, run: &TileRun, must_check: bool) -> Result<Vec<StoredTile>> {
         let call = self.call_for(run, must_check);
         // What a proxy has got wrong is asked for again with a check, and then rebuilt here.
         let rebuild = match self.is_spread && !must_check {
@@ -176,7 +176,7 @@ impl Source {
         Ok(sent)
     }
 
-    pub(super) fn call_for(&self, run: &Run, must_check: bool) -> GetTiles {
+    pub(super) fn call_for(&self, run: &TileRun, must_check: bool) -> GetTiles {
         let (user, shard) = (self.account.share.user, self.shard);
         let (cells, tiles) = (run.part.region.clone(), run.tiles.clone());
         let (brick, is_urgent) = (run.brick, self.account.priority().is_medium());

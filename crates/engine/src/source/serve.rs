@@ -6,7 +6,7 @@ use halocline_kernels::tile;
 use halocline_platform::{Account, Before, Priority, Share};
 use halocline_store::{Buffer, Contents, Manifest};
 
-use super::{Run, Source};
+use super::{Source, TileRun};
 use crate::{
     local::{LocalNode, REPAIR_USER, errand},
     wire::{
@@ -41,9 +41,9 @@ pub async fn tiles(local: &LocalNode, call: GetTiles) -> Result<Vec<StoredTile>>
 /// Rebuilds the tiles of a call that has an errand. That waits for other nodes' replies.
 pub async fn rebuilt(local: &LocalNode, call: GetTiles) -> Result<Vec<StoredTile>> {
     let (account, GetTiles { shard, brick, tiles, errand, .. }) = (account_for(&call), call);
-    let Errand { holders, dtype, tiling: part } = errand.expect("it has an errand");
-    let source = Source::new(local, shard, &holders, &account).striped(true);
-    source.fetch(&Run { brick, dtype, part, tiles }, false).await
+    let Errand { replicas, dtype, tiling: part } = errand.expect("it has an errand");
+    let source = Source::new(local, shard, &replicas, &account).striped(true);
+    source.fetch(&TileRun { brick, dtype, part, tiles }, false).await
 }
 
 fn account_for(call: &GetTiles) -> Account {

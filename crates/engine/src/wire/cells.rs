@@ -40,7 +40,8 @@ pub enum Need {
 /// What a node that lacks a striped brick must know to fetch or rebuild its tiles.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Errand {
-    pub holders: Vec<Peer>,
+    #[serde(rename = "holders")]
+    pub replicas: Vec<Peer>,
     pub dtype: DType,
     pub tiling: Tiling,
 }
@@ -50,7 +51,8 @@ pub struct Errand {
 pub struct RimOrder {
     pub rim: Rim,
     /// The one that stores its cells too. None if all do.
-    pub keeper: Option<NodeId>,
+    #[serde(rename = "keeper")]
+    pub author: Option<NodeId>,
 }
 
 /// A manifest, and each of its bricks with the stored form of all its tiles.

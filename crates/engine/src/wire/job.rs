@@ -121,7 +121,7 @@ pub struct Setup {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SourceShard {
     pub manifest: Digest,
-    /// The nodes to copy it from. There are none if the worker is one of its holders.
+    /// The nodes to copy it from. There are none if the worker is one of its storers.
     pub lenders: Vec<Peer>,
 }
 
@@ -174,7 +174,7 @@ pub enum Standing {
     Follows(Vec<Peer>),
 }
 
-/// All that a shard's voters must agree on.
+/// All that a shard's workers must agree on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outline {
     pub manifest: Digest,
@@ -264,7 +264,7 @@ pub struct ShardReuse {
 }
 
 impl ShardReuse {
-    /// Takes in another voter's account of the same shard. A brick is reused if either had it.
+    /// Takes in another worker's account of the same shard. A brick is reused if either had it.
     pub fn merge(&mut self, other: Self) {
         let before = self.fresh.len();
         self.fresh.retain(|brick| other.fresh.contains(brick));
@@ -379,8 +379,9 @@ pub struct Progress {
     pub bricks_done: u64,
     /// The bricks of this stage.
     pub bricks_total: u64,
-    /// Its place in the queue, from 1, or 0 if it is not waiting for its turn.
-    pub place: u32,
+    /// Its position in the queue, from 1, or 0 if it is not waiting for its turn.
+    #[serde(rename = "place")]
+    pub position: u32,
 }
 
 /// What a job asks of its nodes.
@@ -403,9 +404,10 @@ pub struct Claim {
 
 /// The leader's word on a coordinator's waiting jobs.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Places {
+pub struct Positions {
     /// From 1, or 0 for a job that may start.
-    pub places: BTreeMap<JobId, u32>,
+    #[serde(rename = "places")]
+    pub positions: BTreeMap<JobId, u32>,
     /// For a job that has waited for another with its recipe, that one.
     pub twins: BTreeMap<JobId, JobId>,
 }

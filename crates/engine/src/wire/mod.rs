@@ -120,8 +120,8 @@ calls! {
     Control Release { job: JobId, has_leftovers: bool, pass_to: Vec<Peer> } -> ();
 
     /// Tells the catalog's leader of all a coordinator's jobs, and waits a while for one to get its
-    /// turn. The reply has the waiting ones' places, which are 0 for those that may start.
-    Control TakeTurns { coordinator: NodeId, claims: Vec<Claim> } -> Places;
+    /// turn. The reply has the waiting ones' positions, which are 0 for those that may start.
+    Control TakeTurns { coordinator: NodeId, claims: Vec<Claim> } -> Positions;
 
     /// Waits up to `hold` for a job to end, at its coordinator.
     Control Watch { job: JobId, hold: Duration } -> JobNews;
@@ -176,7 +176,8 @@ calls! {
         stretch: StretchName,
         taker: NodeId,
         /// The nodes for which it should keep them.
-        voters: Vec<NodeId>,
+        #[serde(rename = "voters")]
+        sharers: Vec<NodeId>,
         need: Need,
         /// Whether other bricks wait for the taker's pass.
         is_awaited: bool,

@@ -14,8 +14,9 @@ pub struct StripePlan {
     pub source_bytes: Vec<u64>,
     /// By data place, whether each keeper reads that from its own disk, and not through the holder.
     pub reads_own: Vec<[bool; Stripe::PARITIES]>,
-    /// How many of a member's bricks each of its voters makes at a time.
-    pub lanes: usize,
+    /// How many of a member's bricks each of its workers makes at a time.
+    #[serde(rename = "lanes")]
+    pub slots: usize,
     pub descent: Descent,
 }
 
@@ -30,9 +31,9 @@ pub enum Descent {
 }
 
 impl StripePlan {
-    /// How many of a member's bricks are under way on a voter: one in each lane, and one behind it.
+    /// How many of a member's bricks are under way on a worker: one in each slot, and one behind it.
     pub fn bricks_at_once(&self) -> usize {
-        2 * self.lanes
+        2 * self.slots
     }
 
     pub fn holders(&self) -> &[NodeId] {

@@ -22,9 +22,9 @@ pub fn cumsum(axis: usize, reverse: bool) -> Scan {
 /// The plan that reads a whole array as operator 0, and puts it through a chain of others.
 pub fn plan(schema: &Schema, brick_bytes: u64, chain: Vec<Action>) -> Arc<FormulaPlan> {
     let actions = [Action::Read(Stored::Source(0))].into_iter().chain(chain);
-    let operators = actions.enumerate().map(|(place, action)| Operator {
+    let operators = actions.enumerate().map(|(position, action)| Operator {
         action,
-        inputs: place.checked_sub(1).into_iter().collect(),
+        inputs: position.checked_sub(1).into_iter().collect(),
         dtype: schema.dtype,
         domain: schema.region.clone(),
         wanted: schema.region.clone(),

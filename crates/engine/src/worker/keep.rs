@@ -1,6 +1,6 @@
 //! A keeper's work: computing every member of a stripe, and storing only their parity.
 //!
-//! Rows are opened in one order, and each member goes through them at its own pace. Its holder and
+//! Rows are opened in one order, and each member goes through them in its own time. Its holder and
 //! the other keeper take its bricks in that order too, so the three can share one reading.
 //!
 //! An earlier row is linked if none of its members has changed, and [revised](revise) if little has.
@@ -61,7 +61,7 @@ struct Keeper<'a> {
     /// The hash of the stripe.
     stripe: Digest,
     /// By data place. See [`StripePlan::bricks_at_once`].
-    lanes: Vec<Semaphore>,
+    slots: Vec<Semaphore>,
 }
 
 /// What has been found of one member so far.
@@ -78,7 +78,7 @@ struct Findings {
 pub async fn keep(
     context: &Context,
     maker: &Maker,
-    plan @ StripePlan { stripe, nodes, lanes, .. }: &StripePlan,
+    plan @ StripePlan { stripe, nodes, slots, .. }: &StripePlan,
     bricks: Vec<Vec<BrickId>>,
 ) -> Result<Vec<(Outline, Folded)>> {
     let Context { local, id, resources, .. } = context;
@@ -89,12 +89,12 @@ pub async fn keep(
         context,
         maker: maker.for_rows()?,
         reuse: maker.reuse(),
-        identifying: Semaphore::new(*lanes),
+        identifying: Semaphore::new(*slots),
         parity: Parity::BOTH[which],
         holders: plan.holders(),
         shard,
         stripe: Digest::of_value(stripe),
-        lanes: bricks.iter().map(|_| Semaphore::new(plan.bricks_at_once())).collect(),
+        slots: bricks.iter().map(|_| Semaphore::new(plan.bricks_at_once())).collect(),
     };
     let (mut rows, mut members) = (Manifest::default(), vec![Findings::default(); bricks.len()]);
     let (mut stored_bytes, mut shared_bytes, mut attestation) = (0, 0, Attestation::default());
@@ -105,7 +105,7 @@ pub async fn keep(
             None => unmade.push(row),
         }
     }
-    let making = stream::iter(unmade).map(|row| keeper.make(row)).buffered(lanes + ROWS_AHEAD);
+    let making = stream::iter(unmade).map(|row| keeper.make(row)).buffered(slots + ROWS_AHEAD);
     let mut made = stream::iter(taken_up).chain(making).boxed();
     while let Some((row, bricks)) = made.try_next().await? {
         rows.0.insert(row.entry.key.brick, row.entry);
@@ -260,7 +260,7 @@ impl Keeper<'_> {
         let Context { local, resources, .. } = self.context;
         let (start, account) = ((self.folder(&bricks), None), resources.output_account());
         let fold = |row: Row, place: usize, brick| async move {
-            let _lane = self.lanes[place].acquire().await;
+            let _slot = self.slots[place].acquire().await;
             let made = self.maker.fold(brick, &row, place).await?;
             self.count(&made);
             Result::<_>::Ok((place, made))

@@ -169,8 +169,8 @@ impl Worker {
     }
 
     pub(crate) async fn serve_stretch(&self, call: GetStretch) -> Result<Vec<Bytes>> {
-        // Only a voter is sure to get an assignment.
-        let run = match call.voters.contains(&self.local.me().id) || call.errand.is_some() {
+        // Only a worker is sure to get an assignment.
+        let run = match call.sharers.contains(&self.local.me().id) || call.errand.is_some() {
             true => Some(self.runs.wait_for(call.run).await?),
             false => self.runs.get(call.run),
         };

@@ -214,7 +214,7 @@ impl Run {
         let wanted = members.to_vec();
         let mut bricks = self.list_bricks(move |_, index| wanted.contains(&index)).await;
         for (&index, bricks) in &mut bricks {
-            self.maker.order(bricks, plan.lanes);
+            self.maker.order(bricks, plan.slots);
             self.context.work.note_bricks(index, bricks);
         }
         keep(&self.context, &self.maker, plan, bricks.into_values().collect()).await
@@ -294,9 +294,9 @@ impl Run {
         self.context.work.note_bricks(shard.index, &bricks);
         self.maker.choose_disk(shard, &bricks);
         let held = self.context.stripes.held(shard.index).and(self.context.stripes.of(shard.index));
-        let lanes = held.map_or(self.context.local.workers().cores() + 3, |plan| plan.lanes);
-        let at_once = held.map_or(lanes, StripePlan::bricks_at_once);
-        self.maker.order(&mut bricks, lanes);
+        let slots = held.map_or(self.context.local.workers().cores() + 3, |plan| plan.slots);
+        let at_once = held.map_or(slots, StripePlan::bricks_at_once);
+        self.maker.order(&mut bricks, slots);
         self.context.resources.line_up(shard.index, &bricks);
         self.maker.take_up(shard, &bricks).await;
         let starts = &tokio::sync::Mutex::new(());

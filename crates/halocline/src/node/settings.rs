@@ -49,7 +49,7 @@ pub struct Settings {
     /// Which outputs get parity unasked. It is only for tests
     #[arg(long, hide = true, value_parser = ["never", "when-faster", "always"])]
     pub striping: Option<String>,
-    /// When a brick's voters share the reading of it, for benchmarks and fault tests
+    /// When a brick's workers share the reading of it, for benchmarks and fault tests
     #[arg(long, hide = true, value_parser = ["never", "when-useful", "always"])]
     pub sharing: Option<String>,
     /// Which bricks get a stored rim, for benchmarks and fault tests

@@ -6,7 +6,7 @@ use halocline_core::{Index, Region};
 
 /// A distance in cells, through the table's box and through the output.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Place {
+pub(super) struct Offsets {
     pub from: usize,
     pub to: usize,
 }
@@ -14,7 +14,7 @@ pub(super) struct Place {
 /// Cells that are `step` apart in the table's box, and `pitch` apart in the output.
 #[derive(Clone, Copy)]
 pub(super) struct Run {
-    pub first: Place,
+    pub first: Offsets,
     pub len: usize,
     pub step: usize,
     pub pitch: usize,
@@ -32,9 +32,9 @@ impl Axis {
         self.runs.iter().map(|run| run.len).sum()
     }
 
-    pub fn places(&self) -> impl Iterator<Item = Place> {
+    pub fn places(&self) -> impl Iterator<Item = Offsets> {
         self.runs.iter().flat_map(|&Run { first, len, step, pitch }| {
-            (0..len).map(move |i| Place { from: first.from + i * step, to: first.to + i * pitch })
+            (0..len).map(move |i| Offsets { from: first.from + i * step, to: first.to + i * pitch })
         })
     }
 }
@@ -45,11 +45,11 @@ pub(super) fn plan(
     from: &Region,
     to: &Region,
     some: Option<(usize, &[u32])>,
-) -> Option<(Place, Vec<Axis>)> {
+) -> Option<(Offsets, Vec<Axis>)> {
     if to.cells() == 0 {
         return None;
     }
-    let mut first = Place::default();
+    let mut first = Offsets::default();
     let mut followers = vec![Vec::new(); to.rank()];
     for (nth, index) in indices.iter().enumerate() {
         let (held, step) = (&from.0[nth], from.cells_over(nth + 1..from.rank()) as usize);
@@ -70,7 +70,7 @@ pub(super) fn plan(
     let (mut pitch, mut written) = (1, 1);
     for (own, (cells, follower)) in to.0.iter().zip(followers).enumerate().rev() {
         let len = (cells.end - cells.start) as usize;
-        let whole = Run { first: Place::default(), len, step: 0, pitch };
+        let whole = Run { first: Offsets::default(), len, step: 0, pitch };
         let runs = match follower[..] {
             [(&Index::Along { offset, .. }, held, step)] => {
                 let start = i128::from(cells.start) + i128::from(offset);
@@ -106,7 +106,7 @@ fn along(start: i128, held: &Range<u64>, run: Run) -> Vec<Run> {
     if skip >= end {
         return Vec::new();
     }
-    let first = Place { from: start.max(0) as usize * run.step, to: skip * run.pitch };
+    let first = Offsets { from: start.max(0) as usize * run.step, to: skip * run.pitch };
     vec![Run { first, len: end - skip, ..run }]
 }
 
@@ -126,7 +126,7 @@ fn place(lookups: &[(&Index, &Range<u64>, usize)], x: u64) -> Option<usize> {
 fn lookup(places: impl Iterator<Item = (usize, usize)>, step: usize, pitch: usize) -> Vec<Run> {
     let mut runs: Vec<Run> = Vec::new();
     for (x, from) in places {
-        let at = Place { from, to: x * pitch };
+        let at = Offsets { from, to: x * pitch };
         if let Some(run) = runs.last_mut().filter(|run| run.first.to + run.len * pitch == at.to) {
             if run.len == 1 && run.first.from == at.from {
                 run.step = 0;
@@ -142,8 +142,8 @@ fn lookup(places: impl Iterator<Item = (usize, usize)>, step: usize, pitch: usiz
 }
 
 /// Puts a loop of one run around the others, unless it is one cell or only lengthens the last.
-fn wrap(axes: &mut Vec<Axis>, first: &mut Place, run: Run, is_dense: bool) {
-    *first = Place { from: first.from + run.first.from, to: first.to + run.first.to };
+fn wrap(axes: &mut Vec<Axis>, first: &mut Offsets, run: Run, is_dense: bool) {
+    *first = Offsets { from: first.from + run.first.from, to: first.to + run.first.to };
     match axes.last_mut().map(|inner| &mut inner.runs[..]) {
         _ if run.len == 1 => {}
         Some([inner])
@@ -151,7 +151,7 @@ fn wrap(axes: &mut Vec<Axis>, first: &mut Place, run: Run, is_dense: bool) {
         {
             inner.len *= run.len;
         }
-        _ => axes.push(Axis { runs: vec![Run { first: Place::default(), ..run }], is_dense }),
+        _ => axes.push(Axis { runs: vec![Run { first: Offsets::default(), ..run }], is_dense }),
     }
 }
 
@@ -159,7 +159,7 @@ fn wrap(axes: &mut Vec<Axis>, first: &mut Place, run: Run, is_dense: bool) {
 /// reads neighbouring cells goes next to it, and the two make a transposition.
 fn order(axes: &mut Vec<Axis>) {
     while axes.len() < 2 {
-        let once = Run { first: Place::default(), len: 1, step: 0, pitch: 1 };
+        let once = Run { first: Offsets::default(), len: 1, step: 0, pitch: 1 };
         axes.push(Axis { runs: vec![once], is_dense: false });
     }
     let strides = axes[0].runs.iter().any(|run| run.step > 1);

@@ -4,7 +4,7 @@ mod loops;
 
 use halocline_core::{Index, Region};
 
-use self::loops::{Axis, Place, Run};
+use self::loops::{Axis, Offsets, Run};
 use crate::{simd::vectorised, transpose::transpose};
 
 /// A lookup on the last axis goes cell by cell if its runs are shorter than this on average.
@@ -48,7 +48,12 @@ fn spread<const N: usize>(axes: &[Axis], from: &[u8], to: &mut [u8]) {
 }
 
 /// `scattered` has the last axis's places, if it goes cell by cell.
-fn walk<const N: usize>(axes: &[Axis], scattered: &[Place], from: &[[u8; N]], to: &mut [[u8; N]]) {
+fn walk<const N: usize>(
+    axes: &[Axis],
+    scattered: &[Offsets],
+    from: &[[u8; N]],
+    to: &mut [[u8; N]],
+) {
     let [axis, inner @ ..] = axes else { unreachable!("there are at least two loops") };
     for run in &axis.runs {
         let (from, to) = (&from[run.first.from..], &mut to[run.first.to..]);

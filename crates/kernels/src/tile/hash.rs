@@ -76,7 +76,7 @@ mod wide {
     }
 
     #[inline(always)]
-    fn accumulate<L: Lanes>(
+    fn accumulate<L: VectorLanes>(
         lanes: L,
         bytes: &[u8],
         is_constant: bool,
@@ -100,7 +100,7 @@ mod wide {
 
     /// What the whole stripes add to the accumulators. Lanes are swapped once, after summing.
     #[inline(always)]
-    fn stripes<L: Lanes>(lanes: L, bytes: &[u8], keys: &[[u8; STRIPE]]) -> L::Stripe {
+    fn stripes<L: VectorLanes>(lanes: L, bytes: &[u8], keys: &[[u8; STRIPE]]) -> L::Stripe {
         let (mut products, mut plain) = Zeroable::zeroed();
         for (stripe, key) in bytes.as_chunks::<STRIPE>().0.iter().zip(keys) {
             products = lanes.add(products, lanes.product(load(stripe), load(key)));
@@ -118,7 +118,7 @@ mod wide {
     }
 
     /// Operations on eight lanes of 64 bits.
-    trait Lanes: Copy {
+    trait VectorLanes: Copy {
         type Stripe: Pod;
 
         fn add(self, a: Self::Stripe, b: Self::Stripe) -> Self::Stripe;
@@ -129,10 +129,10 @@ mod wide {
         fn scramble(self, sums: Self::Stripe, key: Self::Stripe) -> Self::Stripe;
     }
 
-    /// Implements [`Lanes`] with what each method does to the vectors at these places in a stripe.
+    /// Implements [`VectorLanes`] with what each method does to the vectors at these places in a stripe.
     macro_rules! lanes {
         ($proof:ty, $stripe:ty, $places:tt; $(fn $name:ident $args:tt $body:block)+) => {
-            impl Lanes for $proof {
+            impl VectorLanes for $proof {
                 type Stripe = $stripe;
                 $(lanes!(@method $places, $name $args $body);)+
             }

@@ -14,7 +14,7 @@ use crate::{
 
 /// Totals of fewer groups are small, however short the bricks are.
 const LEAST_GROUPS: u64 = 48;
-/// A node has a few shards, and a column has three voters. With fewer columns, many nodes would be idle.
+/// A node has a few shards, and a column has three workers. With fewer columns, many nodes would be idle.
 const SHARDS_A_COLUMN: u64 = 12;
 
 impl Frame<'_> {

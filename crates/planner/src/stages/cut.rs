@@ -74,21 +74,21 @@ impl Cut<'_> {
     }
 
     /// The exchanges and the users' programs that a stage would run to make `top`.
-    fn holders(&self, top: Id) -> Vec<Id> {
+    fn holding_operators(&self, top: Id) -> Vec<Id> {
         let runs = |&id: &Id| holds(&self.operators[&id]) && (id == top || !self.is_stored[id]);
         self.below(top).into_iter().filter(runs).collect()
     }
 
     /// Whether one stage cannot have them all.
-    fn are_too_many(&self, holders: &[Id]) -> bool {
-        let programs = Vec::from_iter(holders.iter().filter_map(|id| self.operators[id].run()));
+    fn are_too_many(&self, holding: &[Id]) -> bool {
+        let programs = Vec::from_iter(holding.iter().filter_map(|id| self.operators[id].run()));
         if programs.len() > 1
             && programs.iter().map(|it| it.memory_bytes).sum::<u64>() > PROGRAMS_BYTES
         {
             return true;
         }
         let exchanges =
-            Vec::from_iter(holders.iter().copied().filter(|id| self.operators[id].exchanges()));
+            Vec::from_iter(holding.iter().copied().filter(|id| self.operators[id].exchanges()));
         let held = exchanges.iter().map(|&id| self.model.0[id].held).fold(0, u64::saturating_add);
         // Nothing else may wait for a chain of states, or hold one up.
         let is_chain = |id: &Id| matches!(self.operators[id].action, Action::Recur(_));
@@ -113,14 +113,14 @@ impl Cut<'_> {
     }
 
     fn keep_stages_short(&mut self) {
-        // Any other has the holders of its one input.
+        // Any other has the holding operators of its one input.
         let adds = |it: &Operator| holds(it) || it.inputs.len() > 1;
         for (&top, _) in self.operators.iter().filter(|(_, operator)| adds(operator)) {
-            while self.are_too_many(&self.holders(top)) {
+            while self.are_too_many(&self.holding_operators(top)) {
                 let is_free =
                     |&id: &Id| id != top && self.model.0[id].may_store && !self.is_stored[id];
                 let inner = self.below(top).into_iter().filter(is_free);
-                let longest = inner.max_by_key(|&id| self.holders(id).len());
+                let longest = inner.max_by_key(|&id| self.holding_operators(id).len());
                 self.is_stored[longest.expect("there are several")] = true;
             }
         }
@@ -132,15 +132,15 @@ impl Cut<'_> {
     }
 
     fn stage_cost(&self, root: Id) -> f64 {
-        let (costs, holders) = (&self.model.0, self.holders(root));
-        if self.are_too_many(&holders) {
+        let (costs, holding) = (&self.model.0, self.holding_operators(root));
+        if self.are_too_many(&holding) {
             return f64::INFINITY;
         }
         let inputs = |top: Id| -> f64 {
             let each = |id: Id| if self.is_stored[id] { costs[id].read } else { costs[id].compute };
             self.below(top).into_iter().filter(|&id| id != top).map(each).sum()
         };
-        let again: f64 = holders.into_iter().map(|id| costs[id].repeat * inputs(id)).sum();
+        let again: f64 = holding.into_iter().map(|id| costs[id].repeat * inputs(id)).sum();
         inputs(root) + again + costs[root].compute + costs[root].store
     }
 }

@@ -1,8 +1,8 @@
 //! Choosing bricks for stencils whose halos are thick on the grid that they have.
 //!
 //! Such bricks are long on the axes that the stencils reach along, and one stored tile thick on the
-//! others. Each voter fetches a brick's tiles once, with those of its margin, however far the stencils
-//! reach. Costs are in bytes of cells that one voter is sent. `journal/wide-halos.md` derives them.
+//! others. Each worker fetches a brick's tiles once, with those of its margin, however far the stencils
+//! reach. Costs are in bytes of cells that one worker is sent. `journal/wide-halos.md` derives them.
 
 use std::{cmp::Reverse, collections::BTreeSet, iter::successors, ops::Range, slice};
 
@@ -12,9 +12,9 @@ use halocline_core::{
 
 use super::traffic::{self, USUAL_HELD};
 
-/// For each byte of the tiles that are fetched. A voter has some of them on its own disk.
+/// For each byte of the tiles that are fetched. A worker has some of them on its own disk.
 const FETCH: f64 = 0.85;
-/// For each byte that one voter reads, and sends to the other two.
+/// For each byte that one worker reads, and sends to the other two.
 const SHARED: f64 = 2.0 / 3.0;
 /// The links are worth timing for so many bytes of cells.
 const LARGE_BYTES: f64 = (256 << 20) as f64;
@@ -101,7 +101,7 @@ impl Work<'_> {
         let (read, read_again, store) = match self.links {
             Some(Links::Slow) => (0.0, 0.15, 0.4),
             Some(Links::Middling) | None => (0.0, 0.5, 1.3),
-            // Voters share both readings, and this is what they are seen to send for that.
+            // Workers share both readings, and this is what they are seen to send for that.
             Some(Links::Fast) => (SHARED, 0.3, 1.3),
         };
         match self.is_striped && self.links.is_some() {

@@ -29,35 +29,35 @@ struct Current {
 thread_local!(static CURRENT: RefCell<Option<Current>> = const { RefCell::new(None) });
 
 /// The few places in which such tasks run. Each remembers the size of its last piece.
-pub(super) struct Lanes {
-    lanes: Vec<Mutex<usize>>,
+pub(super) struct DiskSlots {
+    slots: Vec<Mutex<usize>>,
     turn: AtomicUsize,
 }
 
-impl Lanes {
+impl DiskSlots {
     pub fn new(count: usize) -> Self {
-        Self { lanes: (0..count).map(|_| PIECE_BYTES.start.into()).collect(), turn: 0.into() }
+        Self { slots: (0..count).map(|_| PIECE_BYTES.start.into()).collect(), turn: 0.into() }
     }
 
-    /// Runs a task once a lane is free, and says how long it took apart from its pauses.
+    /// Runs a task once a slot is free, and says how long it took apart from its pauses.
     pub fn run(
         &self,
         patience: Duration,
         give_way: impl Fn(Duration) + 'static,
         task: impl FnOnce(),
     ) -> Duration {
-        let mut lane = self.lanes[self.turn.fetch_add(1, Relaxed) % self.lanes.len()].lock();
+        let mut slot = self.slots[self.turn.fetch_add(1, Relaxed) % self.slots.len()].lock();
         let (give_way, paused) = (Box::new(give_way), Duration::ZERO);
-        CURRENT.set(Some(Current { piece_bytes: *lane, give_way, patience, paused }));
+        CURRENT.set(Some(Current { piece_bytes: *slot, give_way, patience, paused }));
         let start = Instant::now();
         task();
         let done = CURRENT.take().expect("only this takes it");
-        *lane = done.piece_bytes;
+        *slot = done.piece_bytes;
         start.elapsed().saturating_sub(done.paused)
     }
 }
 
-/// Moves `len` bytes with `transfer`: in one piece, unless this thread's task is in a lane.
+/// Moves `len` bytes with `transfer`: in one piece, unless this thread's task is in a slot.
 pub(crate) fn in_pieces(
     len: usize,
     mut transfer: impl FnMut(Range<usize>) -> io::Result<()>,
@@ -103,7 +103,7 @@ mod tests {
         let (len, pauses, mut pieces) = (2_000_001, Rc::new(Cell::new(0)), Vec::new());
         let counter = pauses.clone();
         let give_way = move |_| counter.set(counter.get() + 1);
-        Lanes::new(1).run(Duration::MAX, give_way, || pieces = pieces_of(len));
+        DiskSlots::new(1).run(Duration::MAX, give_way, || pieces = pieces_of(len));
         assert!(pieces.len() > 2 && pieces.len() == pauses.get());
         assert!(pieces.iter().all(|piece| piece.start % crate::DIRECT_ALIGN == 0));
         assert!(pieces.into_iter().flatten().eq(0..len));

@@ -24,13 +24,13 @@ use nix::{
 };
 use parking_lot::Mutex;
 
-use super::{now_ms, pieces::Lanes};
+use super::{now_ms, pieces::DiskSlots};
 use crate::{
     Before, Priority,
     priority::{DISK_PAUSE_FACTOR, LONGEST_WINDOW, QUICK_DISK_TASK, WARY, pauses},
 };
 
-/// About how many large tasks share a busy disk, and so how much quicker one is in a lane.
+/// About how many large tasks share a busy disk, and so how much quicker one is in a slot.
 const TASKS_AT_ONCE: u32 = 4;
 
 pub(super) struct Windows {
@@ -133,7 +133,12 @@ impl Windows {
     }
 
     /// Gives way to more urgent work, runs a disk task, and notes how long that took.
-    pub fn run_disk_task(self: &Arc<Self>, priority: Priority, lanes: &Lanes, work: impl FnOnce()) {
+    pub fn run_disk_task(
+        self: &Arc<Self>,
+        priority: Priority,
+        slots: &DiskSlots,
+        work: impl FnOnce(),
+    ) {
         let (windows, usual) = (self.clone(), self.disk_task_time());
         let give_way = move |limit: Duration| {
             let has_medium = || !priority.is_medium() && windows.has_medium_work();
@@ -142,7 +147,7 @@ impl Windows {
         };
         let patience = usual * DISK_PAUSE_FACTOR;
         let time = if usual > QUICK_DISK_TASK && self.is_wary() {
-            TASKS_AT_ONCE * lanes.run(patience.min(LONGEST_WINDOW), give_way, work)
+            TASKS_AT_ONCE * slots.run(patience.min(LONGEST_WINDOW), give_way, work)
         } else {
             give_way(patience);
             let start = Instant::now();
@@ -207,7 +212,7 @@ mod tests {
         fcntl(&endless, FcntlArg::F_OFD_SETLK(&from_now(libc::F_RDLCK, 1 << 40))).unwrap();
         let mut done = 0;
         for _ in 0..10 {
-            windows.run_disk_task(Priority::Large, &Lanes::new(1), || {
+            windows.run_disk_task(Priority::Large, &DiskSlots::new(1), || {
                 thread::sleep(Duration::from_micros(500));
                 done += 1;
             });

@@ -12,7 +12,7 @@ use std::{
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use super::{fair::FairQueue, pieces::Lanes, windows::Windows};
+use super::{fair::FairQueue, pieces::DiskSlots, windows::Windows};
 use crate::{DiskMeter, PriorityWindow, Share, Task, Workers};
 
 const IDLE: Duration = Duration::from_secs(10);
@@ -49,7 +49,7 @@ struct DiskThreads {
     /// Reads and writes for medium jobs, whose tasks must not queue behind paused ones.
     medium: Arc<Pool>,
     /// For large work, and for medium jobs.
-    lanes: [Arc<Lanes>; 2],
+    slots: [Arc<DiskSlots>; 2],
 }
 
 impl Threads {
@@ -63,7 +63,7 @@ impl Threads {
             bulk: Pool::new("bulk", writes, None),
             ahead: Pool::new("ahead", 3 * writes, None),
             medium: Pool::new("medium", 4 * writes, None),
-            lanes: [(); 2].map(|()| Arc::new(Lanes::new(writes / 2))),
+            slots: [(); 2].map(|()| Arc::new(DiskSlots::new(writes / 2))),
         };
         Self {
             compute: Pool::new("compute", cores.max(1), niceness),
@@ -109,9 +109,9 @@ impl Threads {
                 windows.expect_repair();
             }
         }
-        let lanes = self.disks[disk].lanes[usize::from(is_medium)].clone();
+        let slots = self.disks[disk].slots[usize::from(is_medium)].clone();
         let pool = if is_medium { &self.disks[disk].medium } else { pool };
-        pool.spawn(share, Box::new(move || windows.run_disk_task(share.priority, &lanes, task)));
+        pool.spawn(share, Box::new(move || windows.run_disk_task(share.priority, &slots, task)));
     }
 }
 

@@ -1,4 +1,4 @@
-//! Wide stencils and long windows, whose voters make their own margins from stored tiles.
+//! Wide stencils and long windows, whose workers make their own margins from stored tiles.
 
 use fastrand::Rng;
 use halocline_catalog::Version;
@@ -82,7 +82,7 @@ fn two_nodes_that_stall_hold_up_no_neighbour() {
 }
 
 #[test]
-fn a_margin_that_one_voter_makes_wrongly_is_outvoted() {
+fn a_margin_that_one_worker_makes_wrongly_is_outvoted() {
     let cluster = cluster(0, 16 << 10);
     play(&cluster, async |client, _| {
         let source = upload(client, &[1200, 6, 8], &[8, 6, 8]).await;

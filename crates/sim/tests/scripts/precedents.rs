@@ -33,7 +33,7 @@ async fn archive(client: &Client<'_>) -> Version {
     committed(client, client.upload("a", array).await).await.0
 }
 
-/// Runs a job, and counts the tiles that all its voters compute.
+/// Runs a job, and counts the tiles that all its workers compute.
 async fn counted(client: &Client<'_>, source: &Version, steps: &Value) -> (Version, Job, u64) {
     let count = Arc::new(AtomicU64::new(0));
     for machine in &client.cluster.machines {
@@ -130,7 +130,7 @@ fn a_nightly_rerun_folds_only_the_last_tiles_and_its_version_stands_alone() {
             let (output, _, tiles) = counted(client, &source, &cumsum()).await;
             let stripes = locate(&cluster, &output).await.stripes;
             assert_eq!(stripes, locate(&cluster, &first).await.stripes);
-            // Each voter makes one new tile.
+            // Each worker makes one new tile.
             let changed = output.layout.bricks(&output.schema.region.with(0, day..day + 1));
             assert_eq!(tiles, 3 * changed.count() as u64);
         }

@@ -32,10 +32,10 @@ async fn flood_with(client: &Client<'_>, source: &Version, steps: &Value) -> Vec
     let jobs = join_all((0..JOBS).map(submit)).await;
     cluster.sleep(SECOND).await;
     let seen = join_all(jobs.iter().map(|job| progress(cluster, job))).await;
-    let (waiting, started): (Vec<_>, Vec<_>) = seen.iter().partition(|it| it.place > 0);
+    let (waiting, started): (Vec<_>, Vec<_>) = seen.iter().partition(|it| it.position > 0);
     assert!(started.len() >= 12 && waiting.len() >= 10, "{seen:?}");
-    assert!(waiting.iter().all(|it| it.stages == 0 && it.place as usize <= JOBS), "{seen:?}");
-    assert!(waiting.iter().any(|it| it.place >= 10), "places are not the cluster's: {seen:?}");
+    assert!(waiting.iter().all(|it| it.stages == 0 && it.position as usize <= JOBS), "{seen:?}");
+    assert!(waiting.iter().any(|it| it.position >= 10), "places are not the cluster's: {seen:?}");
     jobs
 }
 
@@ -44,7 +44,7 @@ fn slow_cluster() -> Cluster {
 }
 
 #[test]
-fn waiting_jobs_are_shown_their_places_and_spend_no_attempts() {
+fn waiting_jobs_are_shown_their_positions_and_spend_no_attempts() {
     play(&slow_cluster(), async |client, source| {
         for job in flood(client, &source).await {
             let (_, job) = committed(client, job).await;
@@ -77,7 +77,7 @@ fn a_waiting_job_spends_no_attempt_on_a_lost_coordinator() {
         let jobs = flood(&client, &source).await;
         cluster.sleep(6 * SECOND).await;
         let seen = join_all(jobs.iter().map(|job| progress(&cluster, job))).await;
-        let (last, _) = jobs.iter().zip(seen).max_by_key(|(_, it)| it.place).unwrap();
+        let (last, _) = jobs.iter().zip(seen).max_by_key(|(_, it)| it.position).unwrap();
         let node = cluster.node_at(&last.coordinator.as_ref().unwrap().addr);
         cluster.machines[node].crash();
         cluster.sleep(10 * SECOND).await;
@@ -148,7 +148,7 @@ fn jobs_that_quiet_coordinators_start_unasked_starve_no_waiting_job() {
             let mut last = join_all([0; 3].map(&submit)).await.pop().unwrap();
             // The leader may have had room at that moment.
             let mut further = 0..3;
-            while progress(&cluster, &last).await.place == 0 {
+            while progress(&cluster, &last).await.position == 0 {
                 further.next().expect("some job must wait");
                 last = submit(0).await;
             }

@@ -143,7 +143,7 @@ fn rims_add_little_to_the_disks_and_give_way_when_one_is_nearly_full() {
 
 #[test]
 fn a_rim_that_was_cut_wrongly_is_outvoted_when_it_is_first_used() {
-    // Some of these are a keeper's, and some a witness's.
+    // Some of these are an author's, and some a witness's.
     for nth in [0, 40, 80, 120] {
         let cluster = usual_cluster();
         play(&cluster, async |client, _| {
@@ -155,7 +155,7 @@ fn a_rim_that_was_cut_wrongly_is_outvoted_when_it_is_first_used() {
 }
 
 #[test]
-fn a_halo_that_changes_in_its_keepers_memory_is_never_used() {
+fn a_halo_that_changes_in_its_authors_memory_is_never_used() {
     let cluster = usual_cluster();
     play(&cluster, async |client, _| {
         let (source, culprit) = (upload(client).await, spoil_once(&cluster, "held halo", 3));
@@ -246,7 +246,7 @@ fn nodes_that_use_their_own_wrongly_cut_rims_are_outvoted() {
 }
 
 #[test]
-fn a_smoothing_outlives_two_keepers_that_die_as_they_answer() {
+fn a_smoothing_outlives_two_authors_that_die_as_they_answer() {
     let cluster = usual_cluster();
     play(&cluster, async |client, _| {
         let source = upload(client).await;

@@ -1,4 +1,4 @@
-//! Voters that share the reading of their bricks.
+//! Workers that share the reading of their bricks.
 
 use std::{
     sync::{
@@ -64,7 +64,7 @@ fn assert_readings(cluster: &Cluster, least: f64, most: f64) {
 }
 
 #[test]
-fn voters_with_busy_disks_share_their_reading() {
+fn workers_with_busy_disks_share_their_reading() {
     assert_readings(&Cluster::new(slow_disks(Sharing::Always)), 1.0, 2.0);
 }
 
@@ -135,7 +135,7 @@ fn the_stretches_of_a_brick_may_be_cut_off_at_every_point() {
     });
     play(&cluster, async |client, _| {
         let source = upload_as(client, [64, 8192], [64, 8192]).await;
-        // A voter whose disk is free reads for itself, so a job may send too few to meet its cut.
+        // A worker whose disk is free reads for itself, so a job may send too few to meet its cut.
         let (mut whole, mut misses) = (0, 0);
         while whole < 3 || misses == 0 {
             cut.left.store(whole, Relaxed);
@@ -228,7 +228,7 @@ fn a_supplier_may_be_lost_at_any_step() {
 }
 
 #[test]
-fn a_voter_that_miscalculates_shared_tiles_is_outvoted() {
+fn a_worker_that_miscalculates_shared_tiles_is_outvoted() {
     let cluster = Cluster::new(slow_disks(Sharing::Always));
     play(&cluster, async |client, _| {
         let source = upload(client).await;

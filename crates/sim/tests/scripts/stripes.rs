@@ -46,7 +46,7 @@ pub fn boot_all(cluster: &Cluster) {
 }
 
 #[test]
-fn three_voters_share_one_reading() {
+fn three_workers_share_one_reading() {
     play(&striping(), async |client, source| {
         let (_, job) = derive(client, &source, &json!([{"op": "abs"}])).await;
         assert!(job.stats.counts["bytes_read"] < source.schema.bytes() * 5 / 4, "{job:?}");
@@ -212,12 +212,12 @@ fn only_the_stripes_that_lose_a_keeper_dissolve() {
 }
 
 #[test]
-fn a_striped_source_is_relayed_by_its_holders() {
+fn a_striped_source_is_supplied_by_its_holders() {
     let cluster = striping();
     play(&cluster, async |client, source| {
         let (first, ..) = striped(client, &source).await;
         let (_, job) = derive(client, &first, &json!([{"op": "abs"}])).await;
-        assert_eq!(job.stats.counts["copy_bytes_sent"], 0, "a voter had to borrow its tiles");
+        assert_eq!(job.stats.counts["copy_bytes_sent"], 0, "a worker had to borrow its tiles");
     });
 }
 

@@ -37,7 +37,7 @@ struct SliceRecord {
 }
 
 /// What a file says of one slice.
-pub struct Place {
+pub struct Listed {
     pub hash: Digest,
     /// None if the file lacks its cells.
     pub bytes: Option<Range<u64>>,
@@ -48,7 +48,7 @@ pub struct Place {
 pub struct Listing {
     pub job: JobId,
     /// By side and tile number.
-    pub slices: BTreeMap<(RimSide, u64), Place>,
+    pub slices: BTreeMap<(RimSide, u64), Listed>,
     /// Where the list ends.
     pub end: u64,
 }
@@ -90,7 +90,7 @@ impl Listing {
             let is_inside = position.len() == positions.rank()
                 && positions.0.iter().zip(&position).all(|(all, at)| all.contains(at));
             let side = RimSide { axis: axis as usize, is_end };
-            let place = Place { hash: Digest(hash), bytes };
+            let place = Listed { hash: Digest(hash), bytes };
             is_inside.then(|| ((side, positions.place(&position)), place))
         };
         Some(Self {

@@ -23,7 +23,7 @@ use halocline_core::{Counter, Digest, JobId, Region, Result, RimSide, ShardId, e
 use halocline_platform::{Access, Account, DIRECT_ALIGN, Space};
 
 pub use self::cutter::RimCutter;
-use self::file::{Listing, Place};
+use self::file::{Listed, Listing};
 use crate::{Brick, Store, Stretch, index::Extent, shards::folder};
 
 pub(crate) const RIM_PREFIX: &str = "rim-";
@@ -79,7 +79,7 @@ impl StoredRim {
         self.file_of_tile.get(self.positions.place(tile) as usize).copied()
     }
 
-    fn find(&self, name @ (side, tile): &SliceName) -> Option<(&RimFile, &Place)> {
+    fn find(&self, name @ (side, tile): &SliceName) -> Option<(&RimFile, &Listed)> {
         let file = &self.files[self.file_of(name)?];
         Some((file, file.listing.slices.get(&(*side, self.positions.place(tile)))?))
     }
@@ -115,7 +115,7 @@ impl StoredRim {
         };
         let mut opened = BTreeMap::new();
         for name in names {
-            let Some((from, Place { bytes: Some(bytes), .. })) = self.find(name) else {
+            let Some((from, Listed { bytes: Some(bytes), .. })) = self.find(name) else {
                 return Err(error!(Unavailable, "a rim lacks some cells"));
             };
             let file = *opened.entry(from.id).or_insert(stretch.files.len());

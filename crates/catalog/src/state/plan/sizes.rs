@@ -30,8 +30,8 @@ impl<'a> Sizes<'a> {
         let Some(first) = set.shards.iter().next() else { return 0 };
         *self.known.borrow_mut().entry(first).or_insert_with(|| {
             // Names share bricks too, which only the disks show.
-            let holders = set.with(ReplicaState::Settled).filter_map(|node| self.used.get(&node));
-            holders.copied().fold(self.unshared(set), u64::min)
+            let storers = set.with(ReplicaState::Settled).filter_map(|node| self.used.get(&node));
+            storers.copied().fold(self.unshared(set), u64::min)
         })
     }
 

@@ -82,7 +82,7 @@ fn a_handover_fences_the_last_coordinator_and_cannot_be_replayed() {
     let mut state = State::with_nodes(3);
     let job = state.start(creation("r", "a")).unwrap();
     state.start_node(1, 1);
-    assert_eq!(state.coordinated().map(|(_, holder)| holder).collect::<Vec<_>>(), [None]);
+    assert_eq!(state.coordinated().map(|(_, driver)| driver).collect::<Vec<_>>(), [None]);
     for node in [2, 3] {
         state.run(change::Assign { job: job.id, fence: job.fence, node: NodeId(node) }).unwrap();
     }

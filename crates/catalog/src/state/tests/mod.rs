@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use halocline_core::{Digest, Error, ErrorKind, NodeId, Peer, Result};
 
-use super::{AccessChange, Applied, Change, Command, Retention, State, change, jobs::Holder};
+use super::{AccessChange, Applied, Change, Command, Retention, State, change, jobs::Driver};
 use crate::{
     Act, Acted, Job, JobState, Outcome, Receipt, Stats, Submission, Verdict, Version,
     codec::{decode, encode},
@@ -27,7 +27,7 @@ use crate::{
 };
 
 const HOUR_MS: u64 = 3_600_000;
-const FIRST_NODE: Holder = Holder { node: NodeId(1), incarnation: 1 };
+const FIRST_NODE: Driver = Driver { node: NodeId(1), incarnation: 1 };
 
 fn kind<T>(result: Result<T>) -> Option<ErrorKind> {
     result.err().map(|error| error.kind)

@@ -17,7 +17,7 @@ const LEAST_BYTES: u64 = 32 << 20;
 const CORE_RATE: f64 = 2.5e9;
 /// About the bytes that one core can both send and receive in a second.
 pub const SENDING_RATE: f64 = 0.5e9;
-const VOTERS: f64 = 3.0;
+const WORKERS: f64 = 3.0;
 /// The later job that reads an output is taken to be a reduction.
 const LATER_OPERATORS: f64 = 2.0;
 
@@ -26,7 +26,7 @@ const LATER_OPERATORS: f64 = 2.0;
 pub struct Demand {
     /// One stored copy of what it reads.
     pub source: u64,
-    /// Whether its voters fetch that, whichever nodes they are.
+    /// Whether its workers fetch that, whichever nodes they are.
     is_fetched: bool,
     /// One copy of its output, if that compresses as the source does.
     output: u64,
@@ -41,7 +41,7 @@ pub struct Demand {
     reads_twice: bool,
 }
 
-/// One job's work on a node, in bytes. Its voters want three copies of its `source`.
+/// One job's work on a node, in bytes. Its workers want three copies of its `source`.
 #[derive(Clone, Copy)]
 struct Work {
     source: f64,
@@ -55,16 +55,16 @@ impl Work {
     /// Its time, if so many of those copies are `sent` and the rest are read. Cores and disks overlap
     /// imperfectly, and this mean of their times fits the measured ones (journal/local-parity.md).
     fn seconds(self, sent: f64, Rates { disk, link, cores, .. }: Rates) -> f64 {
-        let read = if self.is_cached { 0.0 } else { (VOTERS - sent) * self.source };
+        let read = if self.is_cached { 0.0 } else { (WORKERS - sent) * self.source };
         let at_disk = (read + self.written) / disk as f64;
-        let cpu = VOTERS * self.computed / CORE_RATE + sent * self.source / SENDING_RATE;
+        let cpu = WORKERS * self.computed / CORE_RATE + sent * self.source / SENDING_RATE;
         let at_cores = cpu / cores as f64;
         (at_disk.powi(3) + at_cores.powi(3)).cbrt().max(sent * self.source / link as f64)
     }
 
-    /// The same where every voter has the source, and they share as much of its reading as pays.
+    /// The same where every worker has the source, and they share as much of its reading as pays.
     fn seconds_on_copies(self, rates: Rates) -> f64 {
-        let shares = (0..=8).map(|eighths| f64::from(eighths) / 8.0 * (VOTERS - 1.0));
+        let shares = (0..=8).map(|eighths| f64::from(eighths) / 8.0 * (WORKERS - 1.0));
         shares.map(|sent| self.seconds(sent, rates)).fold(f64::INFINITY, f64::min)
     }
 }
@@ -104,7 +104,7 @@ impl Demand {
             lacked: if spec.striped.is_empty() {
                 stripes::sources_lacked(nodes)
             } else {
-                VOTERS - 1.0
+                WORKERS - 1.0
             },
             is_flat: is_flat(formula),
             reads_twice: reads_twice(formula, &spec.layout),
@@ -138,15 +138,15 @@ impl Demand {
     /// The seconds to make the output with parity, and the feed that gives them.
     pub fn with_parity(&self, rates: Rates) -> (f64, Feed) {
         let work = self.writing(stripes::copies_written(self.nodes), rates);
-        let [held, own] = [VOTERS - 1.0, self.lacked].map(|sent| work.seconds(sent, rates));
+        let [held, own] = [WORKERS - 1.0, self.lacked].map(|sent| work.seconds(sent, rates));
         if own < held && !self.is_fetched { (own, Feed::OwnDisks) } else { (held, Feed::Holders) }
     }
 
     pub fn choose(&self, rates: Rates) -> Choice {
         let (source, computed) = (self.output as f64, LATER_OPERATORS * self.cells as f64);
         let reading = Work { source, is_cached: false, written: 0.0, computed };
-        let making = match self.writing(VOTERS, rates) {
-            work if self.is_fetched => work.seconds(VOTERS - 1.0, rates),
+        let making = match self.writing(WORKERS, rates) {
+            work if self.is_fetched => work.seconds(WORKERS - 1.0, rates),
             work => work.seconds_on_copies(rates),
         };
         let with_copies = making + reading.seconds_on_copies(rates);
@@ -155,7 +155,7 @@ impl Demand {
             ([rates.link, rates.disk].map(|it| it as f64 / 1e6), rates.cores);
         let hardware =
             format!("links of {link:.0} MB/s, disks of {disk:.0} MB/s and {cores} cores");
-        match with_parity + reading.seconds(VOTERS - 1.0, rates) < with_copies {
+        match with_parity + reading.seconds(WORKERS - 1.0, rates) < with_copies {
             true => Choice::Parity(format!("it is faster with {hardware}"), feed),
             false => Choice::Copies(format!("they are faster with {hardware}")),
         }
@@ -177,7 +177,7 @@ fn is_flat(formula: &Formula) -> bool {
 }
 
 /// Whether a scan crosses bricks, other than along time in as many columns as there are shards. Holders
-/// would then read each brick again for its total, where the voters of copies share one reading.
+/// would then read each brick again for its total, where the workers of copies share one reading.
 fn reads_twice(formula: &Formula, layout: &Layout) -> bool {
     let (time, cells) = (layout.time_axis, &formula.root().wanted);
     let positions = layout.positions(cells);

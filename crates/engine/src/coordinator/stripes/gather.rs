@@ -21,7 +21,7 @@ const LACKED: f64 = 0.2;
 const CLASH: [f64; 2] = [0.5, 4.0];
 const SLACK: [f64; 2] = [1.0, 0.2];
 
-/// Nodes go by their place in the group here, and a set of them is a mask.
+/// Nodes go by their position in the group here, and a set of them is a mask.
 #[derive(Clone, Copy)]
 struct Member {
     /// Its stripe and place as it came.

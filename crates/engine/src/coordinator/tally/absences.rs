@@ -21,9 +21,9 @@ const MOST_ABSENCES: u32 = 2;
 
 #[derive(Default)]
 pub struct Absences {
-    /// By node, the seconds that its tasks will take at its pace so far.
+    /// By node, the seconds that its tasks will take at its rate so far.
     lengths: BTreeMap<NodeId, f64>,
-    /// How long a node that stopped now would be waited for. None until most nodes have shown their pace.
+    /// How long a node that stopped now would be waited for. None until most nodes have shown their rate.
     pub patience: Option<Duration>,
     /// Since when each absent node has been so, and its least patience since. A stage that waits for
     /// it seems ever longer.

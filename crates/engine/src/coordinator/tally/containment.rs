@@ -102,7 +102,7 @@ impl Tally<'_> {
     /// Whether some node has come through a shard alive. An upload's moves on once a replica has
     /// failed at it, since another node may reach the replicas that this one cannot.
     fn is_harmless(&self, shard: &Shard) -> bool {
-        shard.ballot.voters().len() > 0
+        shard.ballot.nodes().len() > 0
             || shard.tasks.keys().any(|&node| self.refusers.has_voted(node))
             || matches!(shard.plan.task, ShardTask::Gather(_))
                 && shard.tasks.values().any(|task| task.failure.is_some())

@@ -210,7 +210,7 @@ impl Tally<'_> {
         self.check_restarts(|node| !self.answers(node))?;
         self.check_losses()?;
         let is_made_but_failing = |shard: &Shard| {
-            let is_made = shard.ballot.voters().any(|voter| self.answers(voter));
+            let is_made = shard.ballot.nodes().any(|worker| self.answers(worker));
             is_made && self.live(shard).any(|(_, task)| task.has_failed())
         };
         let may_mend = self.open_shards().any(is_made_but_failing)
@@ -316,7 +316,7 @@ impl Tally<'_> {
             let makers = shard.tasks.values().filter(|task| !task.order.is_copy());
             let lists = makers.filter_map(|task| task.failure.as_ref()).map(|(_, bricks)| bricks);
             let shortest = lists.filter(|it| !it.is_empty()).min_by_key(|it| it.len());
-            shortest.filter(|_| self.holders(shard).next().is_none()).cloned()
+            shortest.filter(|_| self.storers(shard).next().is_none()).cloned()
         };
         let unfinished = self.open.iter().map(|it| (*it, unfinished(&self.shards[it]))).collect();
         Halt::Stuck(Stuck { error, prospect, finished: self.finished_so_far(), unfinished }.into())

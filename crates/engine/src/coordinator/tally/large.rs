@@ -70,13 +70,13 @@ fn play(nodes: usize, shards: usize, lost: usize) {
     );
     let groups = ring::groups(nodes, ring::rounds(nodes, shards), 3, &racks);
     let plan = |group: &Vec<usize>| {
-        let voters = Vec::from_iter(group.iter().copied().map(peer));
+        let workers = Vec::from_iter(group.iter().copied().map(peer));
         let (task, loan, heirs, kept_on) =
             (ShardTask::Compute, Loan::new(), Vec::new(), Vec::new());
         ShardPlan {
             stripe: None,
-            sources: voters.clone(),
-            voters,
+            sources: workers.clone(),
+            workers,
             task,
             loan,
             density: 1.0,

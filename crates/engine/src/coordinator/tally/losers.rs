@@ -46,7 +46,7 @@ impl Tally<'_> {
         if !task.is_working() || task.folds() || shard.decision == Decision::Tied {
             return false;
         }
-        let belongs = shard.plan.voters.iter().chain(&shard.plan.heirs).any(|it| it.id == node);
+        let belongs = shard.plan.workers.iter().chain(&shard.plan.heirs).any(|it| it.id == node);
         let is_whole = |plan| self.finish_stripe(plan).is_some();
         (!belongs || self.is_given_up(shard, node, task))
             && shard.plan.stripe.as_deref().is_none_or(is_whole)

@@ -9,10 +9,10 @@
 //! | [`receipts`] | Which nodes hold it, and whether it is finished |
 //! | [`speeds`], [`rates`], [`links`] | How fast each node is, and whom workers should not wait for |
 //! | [`forecast`], [`relief`] | When each node will finish, and which of its tasks should move |
-//! | [`staffing`] | Whom to ask when it is short of votes or holders |
+//! | [`staffing`] | Whom to ask when it is short of votes or storers |
 //! | [`containment`] | Whether it may go to a node that lacks its source |
 //! | [`losers`] | Whom to stop once others have done the work |
-//! | [`stripes`] | Whether it has parity in place of further holders |
+//! | [`stripes`] | Whether it has parity in place of further storers |
 //! | [`absences`] | Whether a stripe waits for a node that has stopped |
 //! | [`headway`] | Whether the stage is getting anywhere, and when the attempt ends |
 
@@ -122,7 +122,7 @@ struct Shard {
     has_new_stripe: bool,
     /// Its cells, once a node has counted them.
     cells: Option<u64>,
-    /// That of its voters.
+    /// That of its workers.
     reuse: Reuse,
 }
 
@@ -157,7 +157,7 @@ pub struct Tally<'a> {
     logged: Instant,
     /// The cells of the average shard.
     usual_cells: f64,
-    /// That of all shards' voters.
+    /// That of all shards' workers.
     reuse: Reuse,
     /// The shards of which there has been news since they were last staffed.
     stirred: BTreeSet<u32>,
@@ -178,7 +178,7 @@ pub struct Tally<'a> {
 }
 
 impl<'a> Tally<'a> {
-    /// Gives each shard's task to its voters.
+    /// Gives each shard's task to its workers.
     pub fn new(
         roll: &'a mut Roll,
         copies: usize,
@@ -221,14 +221,14 @@ impl<'a> Tally<'a> {
             now,
         };
         for (index, mut plan) in plans {
-            let (voters, order) = (plan.voters.clone(), plan.task.clone());
+            let (workers, order) = (plan.workers.clone(), plan.task.clone());
             let keepers = Vec::from_iter(plan.stripe.iter().flat_map(|it| it.keepers().to_vec()));
             let (tasks, stopped, quickest) = Default::default();
             // A cluster that keeps one copy computes nothing twice.
             let ballot = Ballot::new(copies.min(QUORUM));
             let keepers_may_reuse = plan.stripe.iter().any(|it| it.descent != Descent::New)
                 || keepers.iter().any(|keeper| plan.kept_on.contains(keeper));
-            let holder = voters.first().map(|it| it.id).filter(|_| plan.stripe.is_some());
+            let holder = workers.first().map(|it| it.id).filter(|_| plan.stripe.is_some());
             let stripe_nodes = holder.into_iter().chain(keepers.iter().copied()).collect();
             let has_new_stripe = plan.stripe.iter().any(|it| it.descent == Descent::New);
             plan.stripe.take_if(|it| it.descent == Descent::Remnant);
@@ -249,7 +249,7 @@ impl<'a> Tally<'a> {
                 reuse: Reuse::default(),
             };
             tally.shards.insert(index, shard);
-            voters.iter().for_each(|voter| tally.assign(index, voter, order.clone()));
+            workers.iter().for_each(|worker| tally.assign(index, worker, order.clone()));
             keepers.into_iter().for_each(|keeper| tally.assign_keeper(index, keeper));
         }
         tally.make_forecast();
@@ -328,7 +328,7 @@ impl<'a> Tally<'a> {
         shards.map(task).collect()
     }
 
-    /// What each of a node's tasks is to wait for. The voters of a stripe keep step, so they never wait.
+    /// What each of a node's tasks is to wait for. The workers of a stripe keep step, so they never wait.
     pub fn standings(&self, node: NodeId) -> BTreeMap<u32, Standing> {
         let standing = |shard: &Shard| {
             let task = shard.tasks.get(&node).filter(|it| it.is_working())?;
@@ -441,7 +441,7 @@ impl<'a> Tally<'a> {
         self.stirred.extend(self.shards_of(node));
         for index in self.shards_of(node) {
             self.count_receipts(index);
-            // Any other holder of the shard may have another place in its stripe.
+            // Any other storer of the shard may have another place in its stripe.
             self.review_stripe(index);
         }
     }
@@ -548,7 +548,7 @@ impl<'a> Tally<'a> {
         self.check_ties()?;
         let shards = self.finished_so_far();
         assert!(self.shards.keys().all(|it| shards.contains_key(it)), "a shard is unprotected");
-        if shards.values().flat_map(|it| &it.holders).any(|it| self.in_doubt.contains(&it.peer.id))
+        if shards.values().flat_map(|it| &it.storers).any(|it| self.in_doubt.contains(&it.peer.id))
         {
             return Ok(None);
         }

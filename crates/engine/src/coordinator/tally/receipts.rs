@@ -19,20 +19,20 @@ use crate::{
 pub struct Finished {
     pub sealed: Sealed,
     /// One for each copy.
-    pub holders: Vec<Holder>,
+    pub storers: Vec<Storer>,
     /// The nodes that could not take a copy.
     pub unable: BTreeSet<NodeId>,
 }
 
 /// A node that has synced a shard.
-pub struct Holder {
+pub struct Storer {
     pub peer: Peer,
     pub receipt: Receipt,
 }
 
 impl Tally<'_> {
     /// The live nodes that have a shard as the vote settled it. An outvoted copy never counts.
-    pub(super) fn holders<'s>(
+    pub(super) fn storers<'s>(
         &'s self,
         shard: &'s Shard,
     ) -> impl Iterator<Item = (NodeId, &'s Sealed)> {
@@ -45,12 +45,12 @@ impl Tally<'_> {
         })
     }
 
-    /// The holders that count towards a commit.
+    /// The storers that count towards a commit.
     pub(super) fn receipts<'s>(
         &'s self,
         shard: &'s Shard,
     ) -> impl Iterator<Item = (NodeId, &'s Sealed)> {
-        self.holders(shard).filter(|(node, _)| self.may_be_cited(*node))
+        self.storers(shard).filter(|(node, _)| self.may_be_cited(*node))
     }
 
     pub(super) fn may_be_cited(&self, node: NodeId) -> bool {
@@ -98,8 +98,8 @@ impl Tally<'_> {
     pub(super) fn cited(&self, shard: &Shard) -> Vec<NodeId> {
         let mut nodes = Vec::from_iter(self.receipts(shard).map(|(node, _)| node));
         nodes.sort_by_key(|&node| {
-            let place = shard.plan.sources.iter().position(|source| source.id == node);
-            (shard.plan.heirs.iter().all(|heir| heir.id != node), place.unwrap_or(usize::MAX))
+            let position = shard.plan.sources.iter().position(|source| source.id == node);
+            (shard.plan.heirs.iter().all(|heir| heir.id != node), position.unwrap_or(usize::MAX))
         });
         if nodes.len() > 1 {
             nodes = self.custody_of(shard).select(nodes);
@@ -127,15 +127,15 @@ impl Tally<'_> {
         copied.chain(self.stripes().filter_map(|plan| self.finish_stripe(plan)).flatten()).collect()
     }
 
-    pub(super) fn holder(&self, node: NodeId) -> Holder {
-        Holder { peer: self.roll.peer(node).clone(), receipt: self.roll.receipt(node) }
+    pub(super) fn storer(&self, node: NodeId) -> Storer {
+        Storer { peer: self.roll.peer(node).clone(), receipt: self.roll.receipt(node) }
     }
 
-    /// A shard with its holders, if it has enough.
+    /// A shard with its storers, if it has enough.
     fn finish(&self, shard: &Shard) -> Option<Finished> {
         let cited = self.cited(shard);
-        let holders = cited.get(..self.copies)?.iter().map(|&node| self.holder(node)).collect();
+        let storers = cited.get(..self.copies)?.iter().map(|&node| self.storer(node)).collect();
         let (_, sealed) = self.receipts(shard).max_by_key(|(_, sealed)| sealed.shared_bytes)?;
-        Some(Finished { sealed: sealed.clone(), holders, unable: self.unable(shard) })
+        Some(Finished { sealed: sealed.clone(), storers, unable: self.unable(shard) })
     }
 }

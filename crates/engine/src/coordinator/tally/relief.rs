@@ -91,7 +91,7 @@ impl Tally<'_> {
             let done = progress.cells_done.saturating_sub(task.progress.cells_done);
             let reused = progress.cells_reused.saturating_sub(task.progress.cells_reused);
             let work = Work { cells: done as f64, ..self.work(shard, node, &task.order) };
-            if shard.plan.voters.iter().any(|voter| voter.id == node) {
+            if shard.plan.workers.iter().any(|worker| worker.id == node) {
                 let add = |it: &mut Reuse| {
                     *it = Reuse { done: it.done + done, reused: it.reused + reused }
                 };
@@ -184,16 +184,16 @@ impl Tally<'_> {
         })
     }
 
-    /// If no other voter is ahead of a late node, then it is the shard that takes long, or what it
+    /// If no other worker is ahead of a late node, then it is the shard that takes long, or what it
     /// waits for. That would hold up a substitute too. A reduction's shards wait for other nodes' passes,
-    /// of which forecasts know nothing, so there a voter must have made more of this very shard.
-    fn is_ahead(&self, shard: &Shard, voter: NodeId, late: NodeId) -> bool {
-        let (task, own) = (&shard.tasks[&voter], &shard.tasks[&late]);
+    /// of which forecasts know nothing, so there a worker must have made more of this very shard.
+    fn is_ahead(&self, shard: &Shard, worker: NodeId, late: NodeId) -> bool {
+        let (task, own) = (&shard.tasks[&worker], &shard.tasks[&late]);
         match task.state {
             TaskState::Sealed(_) | TaskState::Folded(_) => true,
             TaskState::Working => {
                 !task.is_aside
-                    && self.forecast.beats(self.forecast.end(voter), late)
+                    && self.forecast.beats(self.forecast.end(worker), late)
                     && (self.backlogs.is_empty()
                         || task.progress.bricks_done > own.progress.bricks_done)
             }

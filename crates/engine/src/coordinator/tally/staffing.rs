@@ -22,7 +22,7 @@ pub(super) enum Want {
     /// A node to make it, since it is short of votes, or no live node has it.
     Maker,
     /// Any node to copy it.
-    Holder,
+    Storer,
     /// Nothing, though its heirs should have it too.
     Heir,
 }
@@ -90,18 +90,19 @@ impl Tally<'_> {
         (want, order): (Want, &ShardTask),
         others: Vec<NodeId>,
     ) -> Option<(&'s Peer, bool)> {
-        let ShardPlan { sources, voters, heirs, kept_on, stripe, .. } = &shard.plan;
+        let ShardPlan { sources, workers, heirs, kept_on, stripe, .. } = &shard.plan;
         let custody = self.custody_of(shard);
         let (custody, others) = match stripe {
             Some(plan) => {
-                let others = plan.nodes.iter().filter(|&&it| voters.iter().all(|own| own.id != it));
+                let others =
+                    plan.nodes.iter().filter(|&&it| workers.iter().all(|own| own.id != it));
                 (&self.stripe_custody, others.copied().collect())
             }
             None => (&*custody, others),
         };
         let ranked = self.candidates(shard, want).into_iter().filter_map(|peer| {
             let crowds = !custody.adds(peer.id, &others);
-            if want == Want::Holder && (crowds && stripe.is_none() || !self.may_be_cited(peer.id)) {
+            if want == Want::Storer && (crowds && stripe.is_none() || !self.may_be_cited(peer.id)) {
                 return None;
             }
             let is_repeat = self.would_repeat(shard, peer.id, order)?;
@@ -113,7 +114,7 @@ impl Tally<'_> {
             // A stripe was chosen for its fast links, and its trouble makes many tasks at once, whose
             // sources are on a few nodes.
             let is_outside =
-                [sources, voters].map(|nodes| !shard.was_striped && !nodes.contains(peer));
+                [sources, workers].map(|nodes| !shard.was_striped && !nodes.contains(peer));
             let work = self.work(shard, peer.id, order);
             // Numbers that are not negative have the order of their bits.
             let end = self.forecast.end_with(peer.id, &work).to_bits();
@@ -145,11 +146,11 @@ impl Tally<'_> {
             Decision::Pending => {
                 (Want::Maker, hopeful < shard.ballot.votes_wanted() || self.lacks_writer(shard))
             }
-            _ if self.holders(shard).next().is_none() => (Want::Maker, hopeful == 0),
+            _ if self.storers(shard).next().is_none() => (Want::Maker, hopeful == 0),
             _ if receipts < copies => {
                 // A keeper that is still at work may have a copy to link, once it is free.
                 let keepers = hopeful - self.hopeful_writers(shard);
-                (Want::Holder, self.prospects(shard).len() + keepers < copies)
+                (Want::Storer, self.prospects(shard).len() + keepers < copies)
             }
             // Heirs come last, or one in a crowded rack would take a substitute's place.
             _ => (Want::Heir, self.unasked_heirs(shard).next().is_some()),
@@ -159,8 +160,8 @@ impl Tally<'_> {
 
     pub(super) fn order(&self, shard: &Shard, want: Want) -> ShardTask {
         if want != Want::Maker {
-            let (_, sealed) = self.holders(shard).next().expect("it would want a maker otherwise");
-            let from = self.holders(shard).map(|(node, _)| self.roll.peer(node).clone()).collect();
+            let (_, sealed) = self.storers(shard).next().expect("it would want a maker otherwise");
+            let from = self.storers(shard).map(|(node, _)| self.roll.peer(node).clone()).collect();
             return ShardTask::Copy { sealed: sealed.clone(), from };
         }
         if !shard.plan.task.gives_vote() {
@@ -199,7 +200,7 @@ impl Tally<'_> {
                 let all = sources.chain(self.takers(shard));
                 all.filter(|it| self.is_pioneer(shard, it.id)).filter(is_free).collect()
             }
-            Want::Maker | Want::Holder => sources.chain(self.takers(shard)).collect(),
+            Want::Maker | Want::Storer => sources.chain(self.takers(shard)).collect(),
         }
     }
 
@@ -254,8 +255,8 @@ impl Tally<'_> {
     fn is_overdue(&self, shard: &Shard, node: NodeId, task: &Task) -> bool {
         let Some(quickest) = shard.quickest else { return false };
         // A copy takes as long as its shard is large, however quickly the shard was linked. So may
-        // the others' work, if only one voter has been quick.
-        let has_lone_vote = shard.decision == Decision::Pending && shard.ballot.voters().len() == 1;
+        // the others' work, if only one worker has been quick.
+        let has_lone_vote = shard.decision == Decision::Pending && shard.ballot.nodes().len() == 1;
         let may_take_long = task.order != shard.plan.task || has_lone_vote;
         let (since, allowance) = match member(&self.members, node) {
             Some(Member { alive: true, .. }) if may_take_long => {
@@ -278,9 +279,10 @@ impl Tally<'_> {
 
     /// Whether an heir may soon have a shard. One that is down, fails or is slow is not waited for.
     pub(super) fn awaits_heir(&self, shard: &Shard) -> bool {
-        let ShardPlan { heirs, voters, .. } = &shard.plan;
-        let is_copying =
-            |heir: &Peer| !voters.contains(heir) && self.hopeful(shard).any(|node| node == heir.id);
+        let ShardPlan { heirs, workers, .. } = &shard.plan;
+        let is_copying = |heir: &Peer| {
+            !workers.contains(heir) && self.hopeful(shard).any(|node| node == heir.id)
+        };
         self.unasked_heirs(shard).next().is_some() || heirs.iter().any(is_copying)
     }
 }

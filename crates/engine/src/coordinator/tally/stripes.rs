@@ -27,11 +27,12 @@ impl Shard {
 }
 
 impl Tally<'_> {
-    /// Has a keeper fold a shard. It borrows what the relay does not give, from the holder if it can.
+    /// Has a keeper fold a shard. It borrows what the supply does not give, from the holder if it can.
     pub(super) fn assign_keeper(&mut self, index: u32, keeper: NodeId) {
         let (plan, members) = (&self.shards[&index].plan, self.members.clone());
         let mut loan = plan.loan.clone();
-        loan.values_mut().for_each(|it| it.lenders.sort_by_key(|node| !plan.voters.contains(node)));
+        loan.values_mut()
+            .for_each(|it| it.lenders.sort_by_key(|node| !plan.workers.contains(node)));
         if let Some(keeper) = member(&members, keeper) {
             self.assign(index, &keeper.peer, ShardTask::Fold(loan));
         }
@@ -134,7 +135,7 @@ impl Tally<'_> {
                     && self.stripe_custody.adds(node, &taken)
                     && keepers.iter().all(covers)
             });
-            let planned = member.plan.voters.first().map(|holder| holder.id);
+            let planned = member.plan.workers.first().map(|holder| holder.id);
             let (node, sealed) = fitting.min_by_key(|&(node, _)| Some(node) != planned)?;
             taken.push(node);
             places.push((node, sealed.clone()));
@@ -152,7 +153,7 @@ impl Tally<'_> {
         }
         let finished = |(node, sealed)| Finished {
             sealed,
-            holders: vec![self.holder(node)],
+            storers: vec![self.storer(node)],
             unable: [].into(),
         };
         Some(plan.stripe.shards().zip(places.into_iter().map(finished)).collect())

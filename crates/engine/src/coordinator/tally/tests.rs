@@ -27,11 +27,11 @@ fn members(missed: &[u64]) -> Arc<Vec<Member>> {
 }
 
 fn tally(start: Instant) -> Tally<'static> {
-    let (voters, task) = (Vec::from_iter((0..3).map(peer)), ShardTask::Compute);
+    let (workers, task) = (Vec::from_iter((0..3).map(peer)), ShardTask::Compute);
     let plan = ShardPlan {
         stripe: None,
-        sources: voters.clone(),
-        voters,
+        sources: workers.clone(),
+        workers,
         task,
         loan: Loan::new(),
         density: 1.0,
@@ -88,9 +88,9 @@ impl Tally<'_> {
         matches!(self.shards[&0].decision, Decision::Agreed(_))
     }
 
-    fn holders_at_end(&self) -> Option<Vec<u64>> {
+    fn storers_at_end(&self) -> Option<Vec<u64>> {
         let shards = self.finished().ok().unwrap()?;
-        Some(shards[&0].holders.iter().map(|holder| holder.peer.id.0).collect())
+        Some(shards[&0].storers.iter().map(|storer| storer.peer.id.0).collect())
     }
 }
 
@@ -98,10 +98,10 @@ impl Tally<'_> {
 fn a_stage_ends_with_the_third_receipt() {
     let mut tally = tally(Instant::now());
     for id in [2, 0, 1] {
-        assert_eq!(tally.holders_at_end(), None);
+        assert_eq!(tally.storers_at_end(), None);
         tally.seal(id, "right");
     }
-    assert_eq!(tally.holders_at_end(), Some(vec![0, 1, 2]));
+    assert_eq!(tally.storers_at_end(), Some(vec![0, 1, 2]));
 }
 
 #[test]
@@ -128,7 +128,7 @@ fn further_nodes_settle_a_dispute_and_replace_its_losers() {
             let [further @ 3..=4] = tally.staffed(&[], Duration::ZERO)[..] else { panic!() };
             tally.seal(further, "right");
         }
-        assert!(tally.holders_at_end().unwrap().iter().all(|&id| id >= losers));
+        assert!(tally.storers_at_end().unwrap().iter().all(|&id| id >= losers));
         assert_eq!(tally.outvoted(), (0..losers).map(NodeId).collect());
     }
 }
@@ -151,7 +151,7 @@ fn no_loss_excuses_a_vote() {
             assert!(!tally.is_agreed());
             tally.seal(id, "right");
         }
-        assert_eq!(tally.holders_at_end(), Some(vec![0, 3, 4]));
+        assert_eq!(tally.storers_at_end(), Some(vec![0, 3, 4]));
     }
 }
 
@@ -161,7 +161,7 @@ fn two_replicas_that_differ_are_a_tie_once_no_other_node_can_vote() {
     tally.seal(0, "one");
     tally.seal(1, "another");
     tally.lose(NodeId(2));
-    assert_eq!(tally.holders_at_end(), None);
+    assert_eq!(tally.storers_at_end(), None);
     tally.staffed(&[2, 3, 4], Duration::ZERO);
     assert!(matches!(tally.finished(), Err(Halt::Tied(_))));
 }
@@ -180,7 +180,7 @@ fn a_failed_task_excuses_no_vote_even_if_the_catalog_misses_its_node() {
             assert!(!tally.is_agreed(), "{error}");
             tally.seal(id, "unconfirmed");
         }
-        assert!(tally.holders_at_end().is_some());
+        assert!(tally.storers_at_end().is_some());
     }
 }
 
@@ -192,7 +192,7 @@ fn a_copy_that_an_earlier_coordinator_asked_for_is_no_vote() {
     assert_eq!(tally.staffed(&[], Duration::ZERO), [2]);
     assert!(!tally.is_agreed());
     tally.seal(2, "right");
-    assert_eq!(tally.holders_at_end(), Some(vec![0, 1, 2]));
+    assert_eq!(tally.storers_at_end(), Some(vec![0, 1, 2]));
 }
 
 #[test]
@@ -201,7 +201,7 @@ fn a_vote_stands_without_its_receipt() {
     (0..2).for_each(|id| tally.seal(id, "right"));
     let votes = [(0, sealed("right").outline())].into();
     tally.hear_in(Report { votes, ..Report::default() }, 2, failed());
-    assert!(tally.is_agreed() && tally.holders_at_end().is_none());
+    assert!(tally.is_agreed() && tally.storers_at_end().is_none());
     assert_eq!(tally.staffed(&[], Duration::ZERO), [2]);
     assert!(tally.tasks(NodeId(2))[&0].1.is_copy());
 }
@@ -285,7 +285,7 @@ fn a_node_that_has_forgotten_the_run_has_no_receipt() {
     let mut tally = tally(Instant::now());
     (0..3).for_each(|id| tally.seal(id, "right"));
     tally.forget(NodeId(1));
-    assert_eq!(tally.holders_at_end(), None);
+    assert_eq!(tally.storers_at_end(), None);
 }
 
 #[test]
@@ -331,7 +331,7 @@ fn heirs_never_put_all_the_copies_in_one_rack() {
             let asked = tally.tick(racked.clone(), tally.started).ok().unwrap();
             asked.iter().for_each(|peer| tally.seal(peer.id.0, "right"));
         }
-        assert_eq!(tally.holders_at_end(), Some(vec![1, 3, if is_down { 4 } else { 2 }]));
+        assert_eq!(tally.storers_at_end(), Some(vec![1, 3, if is_down { 4 } else { 2 }]));
     }
 }
 
@@ -357,7 +357,7 @@ fn a_loser_is_stopped_only_after_the_third_receipt_and_may_be_asked_again() {
     tally.seal(3, "right");
     assert!(tally.staffed(&[4], late) == [2] && order(&tally) == ShardTask::Stop);
     tally.hear(2, TaskState::Stopped);
-    assert!(tally.holders_at_end() == Some(vec![0, 1, 3]));
+    assert!(tally.storers_at_end() == Some(vec![0, 1, 3]));
 
     tally.lose(NodeId(3));
     assert!(tally.staffed(&[3, 4], late) == [2] && order(&tally).is_copy());
@@ -365,7 +365,7 @@ fn a_loser_is_stopped_only_after_the_third_receipt_and_may_be_asked_again() {
     tally.hear(2, TaskState::Stopped);
     assert_eq!(tally.staffed(&[3, 4], late + TASK_RETRY), [2]);
     tally.seal(2, "right");
-    assert_eq!(tally.holders_at_end(), Some(vec![0, 1, 2]));
+    assert_eq!(tally.storers_at_end(), Some(vec![0, 1, 2]));
 }
 
 #[test]
@@ -392,7 +392,7 @@ fn racked(racks: &str) -> Arc<Vec<Member>> {
 }
 
 impl Tally<'_> {
-    /// Has every node do as it is asked, but for those that are `full`. It gives the holders.
+    /// Has every node do as it is asked, but for those that are `full`. It gives the storers.
     fn settle(&mut self, members: &Arc<Vec<Member>>, after: Duration, full: &[u64]) -> Vec<u64> {
         for _ in 0..20 {
             for peer in self.tick(members.clone(), self.started + after).ok().unwrap() {
@@ -404,7 +404,7 @@ impl Tally<'_> {
                 }
             }
         }
-        self.holders_at_end().unwrap()
+        self.storers_at_end().unwrap()
     }
 }
 
@@ -419,10 +419,10 @@ fn a_slow_replicas_substitute_is_in_its_rack() {
 
 #[test]
 fn receipts_that_crowd_a_rack_are_enough_only_if_no_other_rack_can_take_a_copy() {
-    for (full, holders) in [(&[3][..], [0, 2, 4]), (&[3, 4], [0, 1, 2])] {
+    for (full, storers) in [(&[3][..], [0, 2, 4]), (&[3, 4], [0, 1, 2])] {
         let mut tally = tally(Instant::now());
         (0..3).for_each(|id| tally.seal(id, "right"));
-        assert_eq!(tally.settle(&racked("aabcc"), Duration::ZERO, full), holders);
+        assert_eq!(tally.settle(&racked("aabcc"), Duration::ZERO, full), storers);
     }
 }
 
@@ -435,7 +435,7 @@ fn a_large_rack_that_is_full_does_not_use_up_the_substitutes() {
 }
 
 #[test]
-fn a_finished_shard_gets_another_copy_if_a_holder_is_missed_or_reserved() {
+fn a_finished_shard_gets_another_copy_if_a_storer_is_missed_or_reserved() {
     let mut reserved = members(&[4]).to_vec();
     reserved[1].reserved = true;
     for members in [members(&[1, 4]), Arc::new(reserved)] {
@@ -459,7 +459,7 @@ fn a_job_is_invalid_only_once_three_nodes_have_found_it_so() {
     (0..2).for_each(|id| tally.hear(id, invalid()));
     assert_eq!(tally.staffed(&[], Duration::ZERO), [3, 4]);
     (2..5).for_each(|id| tally.seal(id, "right"));
-    assert_eq!(tally.holders_at_end(), Some(vec![2, 3, 4]));
+    assert_eq!(tally.storers_at_end(), Some(vec![2, 3, 4]));
 }
 
 #[test]

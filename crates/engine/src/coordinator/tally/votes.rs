@@ -28,7 +28,7 @@ impl Tally<'_> {
     pub fn has_dissent_over_totals(&self) -> bool {
         self.shards.values().any(|shard| {
             let Decision::Agreed(agreed) = shard.decision else { return false };
-            let sound = shard.ballot.voters().filter(|node| !self.suspects.contains_key(node));
+            let sound = shard.ballot.nodes().filter(|node| !self.suspects.contains_key(node));
             let mut votes = sound.filter_map(|node| shard.ballot.vote_of(node));
             votes.any(|vote| vote.balance != agreed.balance)
         })
@@ -39,8 +39,8 @@ impl Tally<'_> {
         let Some(tied) = self.shards.values().find(|it| it.decision == Decision::Tied) else {
             return Ok(());
         };
-        let voters = Vec::from_iter(tied.ballot.voters().map(|id| &*self.roll.peer(id).addr));
-        Err(Halt::Tied(format!("nodes {} made different bricks", voters.join(" and "))))
+        let nodes = Vec::from_iter(tied.ballot.nodes().map(|id| &*self.roll.peer(id).addr));
+        Err(Halt::Tied(format!("nodes {} made different bricks", nodes.join(" and "))))
     }
 
     /// Decides a shard, if that is possible yet.
@@ -64,7 +64,7 @@ impl Tally<'_> {
         if let Some(outline) = ballot.winner() {
             return Decision::Agreed(outline);
         }
-        let is_owed = || shard.non_voters().any(|node| !self.roll.verdict(node).is_lost());
+        let is_owed = || shard.yet_to_vote().any(|node| !self.roll.verdict(node).is_lost());
         let has_untried_node = || self.takers(shard).any(|peer| !tasks.contains_key(&peer.id));
         let may_get_more = || ballot.votes_wanted() > 0 && (is_owed() || has_untried_node());
         if ballot.is_split() && !may_get_more() { Decision::Tied } else { Decision::Pending }
@@ -73,7 +73,7 @@ impl Tally<'_> {
 
 impl Shard {
     /// The nodes that were asked for a vote, and have given none.
-    fn non_voters(&self) -> impl Iterator<Item = NodeId> {
+    fn yet_to_vote(&self) -> impl Iterator<Item = NodeId> {
         let asked = self.tasks.iter().filter(|(_, task)| task.order.gives_vote());
         asked.map(|(&node, _)| node).filter(|&node| !self.ballot.has_voted(node))
     }

@@ -28,7 +28,7 @@ pub use usher::Usher;
 use crate::{
     local::LocalNode,
     timeouts,
-    wire::{Claim, Places, TakeTurns},
+    wire::{Claim, Positions, TakeTurns},
 };
 
 /// How many small jobs a coordinator runs without asking while the cluster is quiet, and how many
@@ -58,16 +58,16 @@ struct State {
 struct Entry {
     claim: Claim,
     since: Instant,
-    place: watch::Sender<u32>,
+    position: watch::Sender<u32>,
     twin: Option<JobId>,
 }
 
-/// A job's place in the queue, and then its room on the nodes, until this is dropped.
+/// A job's position in the queue, and then its room on the nodes, until this is dropped.
 pub struct Turn {
     turns: Arc<Turns>,
     key: (JobId, u64),
     /// From 1, or 0 once the job may run.
-    pub place: watch::Receiver<u32>,
+    pub position: watch::Receiver<u32>,
     /// Whether its room is mostly memory, which its workers should give up as soon as it ends.
     pub is_heavy: bool,
 }
@@ -103,11 +103,11 @@ impl Turns {
         }
         let is_quiet = state.crowded.is_none_or(|at| at.elapsed() >= QUIET_AFTER);
         claim.is_running = claim.line == 0 && is_quiet;
-        let (sender, place) = watch::channel(u32::from(!claim.is_running));
+        let (sender, position) = watch::channel(u32::from(!claim.is_running));
         let (key, is_heavy) = ((job.id, job.fence), claim.line == claim::HEAVY_LINE);
-        state.jobs.insert(key, Entry { claim, since, place: sender, twin: None });
+        state.jobs.insert(key, Entry { claim, since, position: sender, twin: None });
         self.has_news.notify_one();
-        Turn { turns: self.clone(), key, place, is_heavy }
+        Turn { turns: self.clone(), key, position, is_heavy }
     }
 
     /// A small job in a quiet cluster ends before the leader is told of it.
@@ -134,9 +134,9 @@ impl Turns {
                 biased;
                 reply = calls.next() => {
                     match reply {
-                        Some(Some(places)) => {
+                        Some(Some(positions)) => {
                             answered = Instant::now();
-                            self.state.lock().take_places(&places);
+                            self.state.lock().take_positions(&positions);
                         }
                         Some(None) if answered.elapsed() > 2 * timeouts::JOB_POLL => {
                             self.state.lock().start_unasked();
@@ -158,14 +158,14 @@ impl Turns {
     }
 
     /// None if the leader does not answer, or is replaced.
-    async fn ask(&self, claims: Vec<Claim>) -> Option<Places> {
+    async fn ask(&self, claims: Vec<Claim>) -> Option<Positions> {
         let (local, leader, asked) = (&self.local, self.local.catalog.leader(), Instant::now());
         let call = TakeTurns { coordinator: local.me().id, claims };
         let asking = async {
             if let Some(leader) = &leader
-                && let Ok(places) = local.peers.send(leader, call, None).await
+                && let Ok(positions) = local.peers.send(leader, call, None).await
             {
-                return Some(places);
+                return Some(positions);
             }
             sleep(timeouts::STAFFING_PERIOD).await;
             None
@@ -177,7 +177,7 @@ impl Turns {
         };
         tokio::select! {
             biased;
-            places = asking => places,
+            positions = asking => positions,
             () = giving_up => None,
         }
     }
@@ -212,22 +212,22 @@ impl State {
     }
 
     /// A job of which the leader has not heard stands behind this node's others in its line.
-    fn take_places(&mut self, Places { places: told, twins }: &Places) {
-        let (mut last, mut places) = (BTreeMap::<_, u32>::new(), BTreeMap::new());
+    fn take_positions(&mut self, Positions { positions: told, twins }: &Positions) {
+        let (mut last, mut positions) = (BTreeMap::<_, u32>::new(), BTreeMap::new());
         for claim in rules::in_order(self.claims()) {
             let last = last.entry(claim.line).or_default();
-            let place = told.get(&claim.job).copied().unwrap_or(*last + 1);
-            *last = place.max(*last);
-            places.insert(claim.job, place);
+            let position = told.get(&claim.job).copied().unwrap_or(*last + 1);
+            *last = position.max(*last);
+            positions.insert(claim.job, position);
         }
         for entry in self.jobs.values_mut().filter(|entry| !entry.claim.is_running) {
             if entry.since.elapsed() >= timeouts::STAFFING_PERIOD {
                 self.crowded = Some(Instant::now());
             }
             entry.twin = twins.get(&entry.claim.job).copied().or(entry.twin);
-            let place = places[&entry.claim.job];
-            entry.claim.is_running = place == 0;
-            entry.place.send_if_modified(|shown| std::mem::replace(shown, place) != place);
+            let position = positions[&entry.claim.job];
+            entry.claim.is_running = position == 0;
+            entry.position.send_if_modified(|shown| std::mem::replace(shown, position) != position);
         }
     }
 
@@ -237,11 +237,11 @@ impl State {
         for claim in self.claims().filter(|claim| claim.is_running) {
             *running.entry((claim.user, claim.line)).or_default() += 1;
         }
-        for Entry { claim, place, .. } in self.jobs.values_mut() {
+        for Entry { claim, position, .. } in self.jobs.values_mut() {
             let count = running.entry((claim.user, claim.line)).or_default();
             if !claim.is_running && *count < UNASKED {
                 claim.is_running = true;
-                place.send_replace(0);
+                position.send_replace(0);
                 return;
             }
         }
@@ -263,7 +263,7 @@ mod tests {
             let claim =
                 Claim { job, user, line: 0, work, part: 1, nodes, is_running: false, recipe: None };
             let entry =
-                Entry { claim, since: Instant::now(), place: watch::Sender::new(1), twin: None };
+                Entry { claim, since: Instant::now(), position: watch::Sender::new(1), twin: None };
             state.jobs.insert((job, 1), entry);
         }
         let told = Vec::from_iter(state.to_tell().iter().map(|claim| claim.job.0));

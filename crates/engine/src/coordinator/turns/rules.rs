@@ -41,9 +41,9 @@ pub struct Line {
 }
 
 impl Line {
-    /// The place of each waiting job among these, from 1, or 0 if it may start now.
-    pub fn places(&mut self, claims: &[&Claim]) -> BTreeMap<JobId, u32> {
-        let (mut taken, mut places) = (Taken::default(), BTreeMap::new());
+    /// The position of each waiting job among these, from 1, or 0 if it may start now.
+    pub fn positions(&mut self, claims: &[&Claim]) -> BTreeMap<JobId, u32> {
+        let (mut taken, mut positions) = (Taken::default(), BTreeMap::new());
         claims.iter().filter(|it| it.is_running).for_each(|claim| taken.add(claim));
         let mut waiting = in_order(claims.iter().copied());
         let oldest = waiting.iter().map(|claim| claim.job).min();
@@ -55,7 +55,7 @@ impl Line {
         if is_due {
             waiting.sort_by_key(|claim| Some(claim.job) != oldest);
         }
-        let mut place = 0;
+        let mut position = 0;
         let mut least = claims.iter().filter(|it| it.is_running).map(|it| size(it.work)).min();
         for claim in waiting {
             let (is_oldest, has_share) = (Some(claim.job) == oldest, taken.user_has_room(claim));
@@ -73,13 +73,13 @@ impl Line {
                 taken.by_user.entry(claim.user).or_default().add(claim);
             }
             self.passes = self.passes.saturating_add(starts.into());
-            place += u32::from(!starts);
-            places.insert(claim.job, if starts { 0 } else { place });
+            position += u32::from(!starts);
+            positions.insert(claim.job, if starts { 0 } else { position });
         }
-        if oldest.is_none_or(|job| places[&job] == 0) {
+        if oldest.is_none_or(|job| positions[&job] == 0) {
             (self.passes, self.unasked_passes) = (0, 0);
         }
-        places
+        positions
     }
 }
 
@@ -157,12 +157,13 @@ mod tests {
             job
         }
 
-        /// Starts what may start, and gives the rest by their places.
+        /// Starts what may start, and gives the rest by their positions.
         fn waiting(&mut self) -> Vec<JobId> {
-            let places = self.0.places(&Vec::from_iter(&self.1));
-            self.1.iter_mut().for_each(|it| it.is_running |= places.get(&it.job) == Some(&0));
-            let by_place = places.into_iter().filter(|it| it.1 > 0).map(|(job, at)| (at, job));
-            BTreeMap::from_iter(by_place).into_values().collect()
+            let positions = self.0.positions(&Vec::from_iter(&self.1));
+            self.1.iter_mut().for_each(|it| it.is_running |= positions.get(&it.job) == Some(&0));
+            let by_position =
+                positions.into_iter().filter(|it| it.1 > 0).map(|(job, at)| (at, job));
+            BTreeMap::from_iter(by_position).into_values().collect()
         }
 
         fn end_one(&mut self) {

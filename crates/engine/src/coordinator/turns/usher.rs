@@ -16,7 +16,7 @@ use tokio::{
 use super::rules::Line;
 use crate::{
     timeouts,
-    wire::{Claim, Places, TakeTurns},
+    wire::{Claim, Positions, TakeTurns},
 };
 
 /// The pause after a round, for each claim in it. It keeps a long queue from taking the leader's time.
@@ -32,7 +32,7 @@ pub struct Usher {
 struct Caller {
     heard: Instant,
     claims: Vec<Claim>,
-    told: Places,
+    told: Positions,
     /// Dropped to answer its open call.
     call: Option<oneshot::Sender<()>>,
 }
@@ -45,25 +45,25 @@ impl Usher {
     }
 
     /// Answers once one of the caller's jobs may start, the caller calls again, or a while has passed.
-    pub async fn answer(&self, call: TakeTurns) -> Result<Places> {
+    pub async fn answer(&self, call: TakeTurns) -> Result<Positions> {
         let (TakeTurns { coordinator, mut claims }, (sender, answered)) =
             (call, oneshot::channel());
         {
             let mut callers = self.callers.lock();
-            let Places { places: before, mut twins } =
+            let Positions { positions: before, mut twins } =
                 callers.remove(&coordinator).map(|it| it.told).unwrap_or_default();
             // The caller may not have heard that a job may start.
-            let mut places = BTreeMap::new();
+            let mut positions = BTreeMap::new();
             for claim in claims.iter_mut().filter(|claim| !claim.is_running) {
-                if let Some(&place) = before.get(&claim.job) {
-                    claim.is_running = place == 0;
-                    places.insert(claim.job, place);
+                if let Some(&position) = before.get(&claim.job) {
+                    claim.is_running = position == 0;
+                    positions.insert(claim.job, position);
                 }
             }
-            let must_wait = !claims.is_empty() && places.values().all(|&place| place > 0);
+            let must_wait = !claims.is_empty() && positions.values().all(|&position| position > 0);
             let call = must_wait.then_some(sender);
-            twins.retain(|job, _| places.contains_key(job));
-            let told = Places { places, twins };
+            twins.retain(|job, _| positions.contains_key(job));
+            let told = Positions { positions, twins };
             callers.insert(coordinator, Caller { heard: Instant::now(), claims, told, call });
         }
         self.has_news.notify_one();
@@ -82,7 +82,7 @@ impl Usher {
         }
     }
 
-    /// Gives every waiting job its place, and says how many claims there are.
+    /// Gives every waiting job its position, and says how many claims there are.
     fn hold_round(&self, lines: &mut BTreeMap<u8, Line>) -> u32 {
         let mut callers = self.callers.lock();
         callers.retain(|_, caller| caller.heard.elapsed() < timeouts::CALL_SILENCE);
@@ -98,25 +98,25 @@ impl Usher {
                 by_line.entry(claim.line).or_default().push(claim);
             }
         }
-        let (mut places, count) = (BTreeMap::new(), all().count() as u32);
+        let (mut positions, count) = (BTreeMap::new(), all().count() as u32);
         for (line, claims) in by_line {
-            places.append(&mut lines.entry(line).or_default().places(&claims));
+            positions.append(&mut lines.entry(line).or_default().positions(&claims));
         }
         for Caller { claims, told, call, .. } in callers.values_mut() {
             for claim in claims.iter_mut().filter(|claim| !claim.is_running) {
-                let mut place = places.get(&claim.job).copied().unwrap_or(1);
+                let mut position = positions.get(&claim.job).copied().unwrap_or(1);
                 // A job waits for one twin at most, so that all who have waited for it link together.
                 let recipe =
-                    claim.recipe.filter(|_| place == 0 && !told.twins.contains_key(&claim.job));
+                    claim.recipe.filter(|_| position == 0 && !told.twins.contains_key(&claim.job));
                 let maker = recipe.map(|recipe| *makers.entry(recipe).or_insert(claim.job));
                 if let Some(twin) = maker.filter(|&maker| maker != claim.job) {
                     told.twins.insert(claim.job, twin);
-                    place = 1;
+                    position = 1;
                     // Its room is free for another.
                     self.has_news.notify_one();
                 }
-                told.places.insert(claim.job, place);
-                if place == 0 {
+                told.positions.insert(claim.job, position);
+                if position == 0 {
                     (claim.is_running, *call) = (true, None);
                 }
             }
@@ -150,12 +150,12 @@ mod tests {
         };
         for _ in 0..2 {
             assert_eq!(
-                Vec::from_iter(ask(&claims).await.unwrap().places.into_values()),
+                Vec::from_iter(ask(&claims).await.unwrap().positions.into_values()),
                 [0, 1, 1, 0]
             );
         }
         let told = ask(&claims[1..3]).await.unwrap();
-        assert_eq!(Vec::from_iter(told.places.into_values()), [0, 0]);
+        assert_eq!(Vec::from_iter(told.positions.into_values()), [0, 0]);
         assert_eq!(Vec::from_iter(told.twins.into_values()), [JobId(1); 2]);
     }
 }

@@ -58,7 +58,7 @@ struct Stretch {
     numbers: Vec<u64>,
     /// That of its cells.
     bytes: u64,
-    /// Its place among its brick's stretches, which picks its supplier. It is counted from the first
+    /// Its position among its brick's stretches, which picks its supplier. It is counted from the first
     /// tile's number, so that passes which each take one stretch of a brick draw on all its copies.
     turn: usize,
 }
@@ -80,15 +80,15 @@ impl Sequence {
         // For each brick, its latest stretch, and how many bytes had been read when that began.
         let mut latest = BTreeMap::<BrickId, (usize, u64)>::new();
         let (mut seen, mut passed, mut kept, mut most_kept) = (0, 0, 0, 0);
-        for (nth, &place) in all.order.iter().enumerate() {
-            let (tile, is_first) = (&all.tiles[place], place == seen);
+        for (nth, &index) in all.order.iter().enumerate() {
+            let (tile, is_first) = (&all.tiles[index], index == seen);
             let (brick, open) = (tile.brick, &bricks[&tile.brick]);
             let (number, position) =
                 (open.contents.number(&tile.position) as u64, tile.position.clone());
             let bytes = tile.region.cells() * open.contents.dtype.size() as u64;
             // This node's own copy can be read again.
             let is_borrowed = reserved > 0 && open.own.is_none();
-            let is_kept = is_borrowed && last_reads[place] > nth;
+            let is_kept = is_borrowed && last_reads[index] > nth;
             let is_brought = is_borrowed || reserved > 0 && is_first;
             reads.push_back(Read { brick, position, number, is_brought, is_kept });
             seen += usize::from(is_first);

@@ -1,7 +1,7 @@
 //! A node's one cache of stored tiles, for all its jobs.
 //!
-//! It keeps a stretch until all the voters that were named have taken it. Nothing waits for room: when
-//! the cache is full, the oldest stretch goes, unless its voters keep in [step](super::Lockstep), which
+//! It keeps a stretch until all the sharers that were named have taken it. Nothing waits for room: when
+//! the cache is full, the oldest stretch goes, unless its sharers keep in [step](super::Lockstep), which
 //! bounds how many they have. A whole brick can also be *pinned*, in memory that its
 //! holder has reserved.
 
@@ -72,7 +72,7 @@ struct State {
 
 struct Kept {
     tiles: Tiles,
-    /// The voters that have yet to take it, by their run and whether they keep in step.
+    /// The sharers that have yet to take it, by their run and whether they keep in step.
     takers: BTreeMap<(RunId, bool), BTreeSet<NodeId>>,
     serial: u64,
     bytes: u64,
@@ -135,7 +135,7 @@ impl Cache {
         bytes as f64 >= MOST_AHEAD * room as f64
     }
 
-    /// For each stretch of a shard that some voters in step have yet to take, those voters. The
+    /// For each stretch of a shard that some sharers in step have yet to take, those sharers. The
     /// oldest is first.
     pub fn awaited(&self, run: RunId, shard: ShardId) -> Vec<BTreeSet<NodeId>> {
         let state = self.state.lock();
@@ -172,7 +172,7 @@ impl Cache {
 }
 
 impl Kept {
-    /// Whether a voter that keeps in step has yet to take it. Only their window bounds such stretches.
+    /// Whether a sharer that keeps in step has yet to take it. Only their window bounds such stretches.
     fn is_awaited(&self) -> bool {
         self.takers.iter().any(|(&(_, is_in_step), takers)| is_in_step && !takers.is_empty())
     }
@@ -185,7 +185,7 @@ impl Kept {
 impl State {
     fn take(
         &mut self,
-        GetStretch { run, stretch, taker, voters, need, .. }: &GetStretch,
+        GetStretch { run, stretch, taker, sharers, need, .. }: &GetStretch,
     ) -> Option<Tiles> {
         let key = key(stretch);
         let has_failed = |kept: &&mut Kept| kept.tiles.peek().is_some_and(Result::is_err);
@@ -195,7 +195,7 @@ impl State {
         let takers = kept
             .takers
             .entry((*run, *need == Need::InStep))
-            .or_insert_with(|| voters.iter().copied().collect());
+            .or_insert_with(|| sharers.iter().copied().collect());
         takers.retain(|it| it != taker || *need == Need::Notice);
         let tiles = kept.tiles.clone();
         self.by_age.extend((!kept.is_awaited()).then_some((kept.serial, key)));
@@ -214,7 +214,7 @@ impl State {
 
     fn insert(&mut self, call: &GetStretch, tiles: Tiles, bytes: u64) {
         let (key, is_in_step) = (key(&call.stretch), call.need == Need::InStep);
-        let mut takers = BTreeSet::from_iter(call.voters.iter().copied());
+        let mut takers = BTreeSet::from_iter(call.sharers.iter().copied());
         takers.retain(|&it| it != call.taker || call.need == Need::Notice);
         self.remove(&key);
         if takers.is_empty() {
@@ -249,14 +249,14 @@ mod tests {
     use super::*;
     use crate::local::Memory;
 
-    fn call(job: u64, taker: u64, voters: [u64; 2], need: Need) -> GetStretch {
+    fn call(job: u64, taker: u64, sharers: [u64; 2], need: Need) -> GetStretch {
         let stage = |job| StageId { job: JobId(job), index: 0 };
         let shard = ShardId { stage: stage(0), index: 0 };
         GetStretch {
             run: RunId { stage: stage(job), attempt: 0, variant: 0 },
             stretch: StretchName { shard, entry: Entry::default(), tiles: vec![0] },
             taker: NodeId(taker),
-            voters: voters.map(NodeId).into(),
+            sharers: sharers.map(NodeId).into(),
             need,
             is_awaited: false,
             errand: None,
@@ -264,7 +264,7 @@ mod tests {
     }
 
     #[test]
-    fn a_stretch_can_be_pushed_out_once_the_voters_in_step_have_had_it() {
+    fn a_stretch_can_be_pushed_out_once_the_sharers_in_step_have_had_it() {
         for is_forgotten in [false, true] {
             let (mut state, first) = (State::default(), call(1, 1, [1, 2], Need::InStep));
             state.insert(&first, ready(Ok(Vec::new())).boxed().shared(), 1);

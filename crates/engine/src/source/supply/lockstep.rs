@@ -1,10 +1,10 @@
-//! Keeping a striped shard's three voters in step, so that its holder reads the source once for all.
+//! Keeping a striped shard's three sharers in step, so that its holder reads the source once for all.
 //!
-//! They make its bricks in the same order, and at the same [pace](super::pace) as the job's other
-//! shards. A voter that is a whole window ahead of another waits. If the window does not move, or
+//! They make its bricks in the same order, and in [stride](super::stride) with the job's other
+//! shards. A sharer that is a whole window ahead of another waits. If the window does not move, or
 //! the other is slow or silent, it goes on without that *laggard*.
 //!
-//! In a long stage they also wait for a voter that restarts, and then for it to catch up. They would
+//! In a long stage they also wait for a sharer that restarts, and then for it to catch up. They would
 //! otherwise need a second reading for the rest of the shard, and meanwhile they have other shards.
 
 use std::{
@@ -21,33 +21,33 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use super::Pace;
+use super::Stride;
 use crate::{local::LocalNode, timeouts, wire::GetStretch};
 
-/// The stretches by which one voter may be ahead of another, for each lane.
+/// The stretches by which one sharer may be ahead of another, for each slot.
 const WINDOW: usize = 32;
 /// The same while the holder is short of memory.
 const NARROW_WINDOW: usize = 4;
-/// How long voters wait for one that takes nothing.
+/// How long sharers wait for one that takes nothing.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// The same for keepers that have had later stretches than those that are kept for them.
 const CROSSING: Duration = Duration::from_millis(300);
 /// The stretches of which a holder remembers who has had them.
 const REMEMBERED: usize = 4096;
 
-/// One voter's part in that, for one shard.
+/// One sharer's part in that, for one shard.
 pub struct Lockstep {
     pub holder: Peer,
     /// The holder, and then the keepers that take from it.
-    pub(super) voters: Vec<NodeId>,
+    pub(super) sharers: Vec<NodeId>,
     /// At the holder's disk, or at a keeper's link.
-    pace: Arc<Pace>,
-    lanes: usize,
+    stride: Arc<Stride>,
+    slots: usize,
     /// For the bricks whose passes are running, and for as many that are being prepared.
     running: Arc<Semaphore>,
     next: Semaphore,
     /// They are not waited for, until they ask for a stretch that is still in the cache. It counts
-    /// as changed whenever a voter takes a stretch.
+    /// as changed whenever a sharer takes a stretch.
     laggards: watch::Sender<BTreeSet<NodeId>>,
     given: Mutex<Given>,
     absence: Mutex<Absence>,
@@ -55,36 +55,36 @@ pub struct Lockstep {
 
 #[derive(Default)]
 struct Absence {
-    /// How long a voter that has stopped is waited for.
+    /// How long a sharer that has stopped is waited for.
     patience: Duration,
     /// Since when the holder has given this keeper nothing.
     since: Option<Instant>,
 }
 
-/// Which voters have lately been given each stretch.
+/// Which sharers have lately been given each stretch.
 #[derive(Default)]
 struct Given {
     takers: BTreeMap<Digest, Vec<NodeId>>,
     oldest_first: VecDeque<Digest>,
-    /// By voter, when it last asked for one that had left the cache.
+    /// By sharer, when it last asked for one that had left the cache.
     stirred: BTreeMap<NodeId, Instant>,
     /// Whether the holder is making again what its keepers have passed.
     is_holder_behind: bool,
 }
 
 /// One brick's right to run.
-pub type Lane = OwnedSemaphorePermit;
+pub type Slot = OwnedSemaphorePermit;
 
 impl Lockstep {
-    /// Its voters each make so many of the shard's bricks at a time.
-    pub fn new(holder: Peer, keepers: &[NodeId], lanes: usize, pace: Pace) -> Self {
+    /// Its sharers each make so many of the shard's bricks at a time.
+    pub fn new(holder: Peer, keepers: &[NodeId], slots: usize, stride: Stride) -> Self {
         Self {
-            voters: [&[holder.id], keepers].concat(),
+            sharers: [&[holder.id], keepers].concat(),
             holder,
-            pace: pace.into(),
-            lanes,
-            running: Semaphore::new(lanes).into(),
-            next: Semaphore::new(lanes),
+            stride: stride.into(),
+            slots,
+            running: Semaphore::new(slots).into(),
+            next: Semaphore::new(slots),
             laggards: watch::Sender::default(),
             given: Mutex::default(),
             absence: Mutex::default(),
@@ -93,22 +93,22 @@ impl Lockstep {
 
     /// Whether a node shares its reading with any other.
     pub fn has_company_for(&self, node: NodeId) -> bool {
-        self.voters.len() > 1 && self.voters.contains(&node)
+        self.sharers.len() > 1 && self.sharers.contains(&node)
     }
 
-    pub(super) fn pace(&self) -> Arc<Pace> {
-        self.pace.clone()
+    pub(super) fn stride(&self) -> Arc<Stride> {
+        self.stride.clone()
     }
 
     /// Prepares a brick while the one before it runs, and waits for that to end. Bricks get their
-    /// lanes in the order of these calls.
-    pub async fn enter<T>(&self, preparing: impl Future<Output = T>) -> (Lane, T) {
+    /// slots in the order of these calls.
+    pub async fn enter<T>(&self, preparing: impl Future<Output = T>) -> (Slot, T) {
         let _next = self.next.acquire().await;
-        let (lane, prepared) = join(self.running.clone().acquire_owned(), preparing).await;
-        (lane.expect("lanes are never closed"), prepared)
+        let (slot, prepared) = join(self.running.clone().acquire_owned(), preparing).await;
+        (slot.expect("lanes are never closed"), prepared)
     }
 
-    /// Says how long a voter that has stopped is to be waited for.
+    /// Says how long a sharer that has stopped is to be waited for.
     pub fn set_patience(&self, patience: Duration) {
         self.absence.lock().patience = patience;
     }
@@ -128,15 +128,15 @@ impl Lockstep {
 
     /// Waits no more for the keepers.
     pub fn dismiss_keepers(&self) {
-        self.dismiss(&self.voters[1..]);
+        self.dismiss(&self.sharers[1..]);
     }
 
-    fn dismiss(&self, voters: &[NodeId]) {
+    fn dismiss(&self, sharers: &[NodeId]) {
         self.laggards
-            .send_if_modified(|all| voters.iter().filter(|&&it| all.insert(it)).count() > 0);
+            .send_if_modified(|all| sharers.iter().filter(|&&it| all.insert(it)).count() > 0);
     }
 
-    /// Notes that a voter has taken a stretch, and whether that `was_kept` for it.
+    /// Notes that a sharer has taken a stretch, and whether that `was_kept` for it.
     pub(super) fn note_taken(&self, call: &GetStretch, was_kept: bool) {
         let key = Digest::of_value(&call.stretch);
         let Given { takers, oldest_first, is_holder_behind, .. } = &mut *self.given.lock();
@@ -154,21 +154,21 @@ impl Lockstep {
         self.laggards.send_modify(|all| all.retain(|&it| !(is_back && it == call.taker)));
     }
 
-    /// Waits, on the holder, until a voter is not too far ahead to have a further stretch read. It
-    /// leaves those of the call's voters for which that is to be kept.
+    /// Waits, on the holder, until a sharer is not too far ahead to have a further stretch read. It
+    /// leaves those of the call's sharers for which that is to be kept.
     pub(super) async fn admit(&self, local: &LocalNode, call: &mut GetStretch) {
         let is_last = {
             let Given { takers, stirred, is_holder_behind, .. } = &mut *self.given.lock();
             let had_it = match *is_holder_behind && call.taker == self.holder.id {
-                true => Some(&self.voters),
+                true => Some(&self.sharers),
                 false => takers.get(&Digest::of_value(&call.stretch)),
             };
-            call.voters.retain(|it| had_it.is_none_or(|had_it| !had_it.contains(it)));
+            call.sharers.retain(|it| had_it.is_none_or(|had_it| !had_it.contains(it)));
             stirred.extend(had_it.map(|_| (call.taker, Instant::now())));
-            call.voters.iter().all(|&it| it == call.taker)
+            call.sharers.iter().all(|&it| it == call.taker)
         };
         if !is_last && !self.await_room(local, call).await {
-            call.voters.clear();
+            call.sharers.clear();
         }
     }
 
@@ -184,11 +184,12 @@ impl Lockstep {
             let is_behind = self.given.lock().is_holder_behind && call.taker == self.holder.id;
             if is_behind || laggards.contains(&call.taker) {
                 return false;
-            } else if awaited.len() < window * self.lanes || cache.has(&call.stretch) {
+            } else if awaited.len() < window * self.slots || cache.has(&call.stretch) {
                 return true;
             }
             let behind = Vec::from_iter(awaited[0].iter().copied());
-            let is_gone = |&voter: &NodeId| laggards.contains(&voter) || local.peers.is_slow(voter);
+            let is_gone =
+                |&sharer: &NodeId| laggards.contains(&sharer) || local.peers.is_slow(sharer);
             let mut gone = Vec::from_iter(behind.iter().copied().filter(is_gone));
             let is_crossed = self.is_crossed(&awaited);
             if std::mem::replace(&mut awaited_before, awaited) != awaited_before {
@@ -200,18 +201,18 @@ impl Lockstep {
                 gone = tokio::select! {
                     biased;
                     _ = changes.changed() => continue,
-                    Some(voter) = first_silent(local, &behind), if restart.is_zero() => vec![voter],
+                    Some(sharer) = first_silent(local, &behind), if restart.is_zero() => vec![sharer],
                     () = sleep_until(moved + CROSSING), if is_crossed => {
                         self.given.lock().is_holder_behind = true;
-                        cache.forget(call.run, |of, voter| of == shard && voter != self.holder.id);
+                        cache.forget(call.run, |of, sharer| of == shard && sharer != self.holder.id);
                         continue;
                     }
                     // They may have linked those bricks, and so never ask for them.
                     () = sleep_until(deadline) => behind,
                 };
             }
-            cache.forget(call.run, |of, voter| of == shard && gone.contains(&voter));
-            gone.retain(|&voter| voter != call.taker);
+            cache.forget(call.run, |of, sharer| of == shard && gone.contains(&sharer));
+            gone.retain(|&sharer| sharer != call.taker);
             self.dismiss(&gone);
         }
     }
@@ -220,21 +221,21 @@ impl Lockstep {
     /// holder has restarted, and no longer knows what its keepers have passed.
     fn is_crossed(&self, awaited: &[BTreeSet<NodeId>]) -> bool {
         let lags = |one, other| awaited.iter().any(|it| it.contains(one) && !it.contains(other));
-        self.voters[1..].iter().any(|it| lags(it, &self.holder.id) && lags(&self.holder.id, it))
+        self.sharers[1..].iter().any(|it| lags(it, &self.holder.id) && lags(&self.holder.id, it))
     }
 
-    fn last_stirred(&self, voters: &[NodeId]) -> Option<Instant> {
+    fn last_stirred(&self, sharers: &[NodeId]) -> Option<Instant> {
         let given = self.given.lock();
-        voters.iter().filter_map(|voter| given.stirred.get(voter).copied()).max()
+        sharers.iter().filter_map(|sharer| given.stirred.get(sharer).copied()).max()
     }
 }
 
-/// The first of some voters to fall silent. None if there is none but this node.
-async fn first_silent(local: &LocalNode, voters: &[NodeId]) -> Option<NodeId> {
+/// The first of some sharers to fall silent. None if there is none but this node.
+async fn first_silent(local: &LocalNode, sharers: &[NodeId]) -> Option<NodeId> {
     let members = local.catalog.members();
     let mut silences = FuturesUnordered::new();
     for peer in members.iter().map(|member| &member.peer) {
-        if peer != local.me() && voters.contains(&peer.id) {
+        if peer != local.me() && sharers.contains(&peer.id) {
             let silence = local.peers.silence_unless_known(peer, timeouts::HEDGE_SILENCE);
             silences.push(silence.map(|()| peer.id));
         }

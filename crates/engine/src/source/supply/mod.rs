@@ -2,12 +2,12 @@
 //!
 //! A pass cuts its tiles into *stretches*, and keeps a [window](Window) of them on their way. One
 //! request names a stretch. Its *supplier* follows from that name and the nodes that have copies
-//! ([`voters`]). The supplier reads it for whoever asks first, or rebuilds it, and keeps it in its
-//! [cache](Cache) until the other voters have it.
+//! ([`sharers`]). The supplier reads it for whoever asks first, or rebuilds it, and keeps it in its
+//! [cache](Cache) until the other workers have it.
 //!
 //! A node that has a copy asks another only while that [pays](thrift), and its [link] has a turn
-//! before its disk has time to spare. Nobody waits for another voter, so one that is far ahead or
-//! behind costs only a further read. The exception is a stripe, whose voters keep in [step](Lockstep).
+//! before its disk has time to spare. Nobody waits for another worker, so one that is far ahead or
+//! behind costs only a further read. The exception is a stripe, whose workers keep in [step](Lockstep).
 //!
 //! None of this can change an answer. Tiles are checked when they are decoded, and a pass gets any
 //! that is wrong or missing from its own disk, or as any reader would.
@@ -15,9 +15,9 @@
 mod cache;
 mod link;
 mod lockstep;
-mod pace;
+mod sharers;
+mod stride;
 mod thrift;
-mod voters;
 mod window;
 
 use std::{
@@ -36,12 +36,12 @@ use tokio::sync::{self, MutexGuard, OnceCell};
 use self::{cache::Tiles, link::Link, thrift::Thrift};
 pub use self::{
     cache::{Cache, Pinned},
-    lockstep::{Lane, Lockstep},
-    pace::{Pace, Turns},
-    voters::Voters,
+    lockstep::{Lockstep, Slot},
+    sharers::Sharers,
+    stride::{Stride, Turns},
     window::Window,
 };
-use super::{Run, Source};
+use super::{Source, TileRun};
 use crate::{
     local::{LocalNode, Sharing},
     timeouts,
@@ -106,7 +106,7 @@ impl Supply {
         self.link.set_wanted(has_substitutes);
     }
 
-    /// Gives a voter a stretch of which this node is the supplier. Its tiles are unchecked.
+    /// Gives a worker a stretch of which this node is the supplier. Its tiles are unchecked.
     pub async fn give(
         &self,
         mut call: GetStretch,
@@ -132,7 +132,7 @@ impl Supply {
                 let bytes = extents.stretch(&call.stretch.tiles, account)?.memory_bytes();
                 room = Some(self.local.memory.replies.reserve_share(account.share, bytes).await?);
             }
-            self.read(&call, &extents, lockstep.map(Lockstep::pace), account)?
+            self.read(&call, &extents, lockstep.map(Lockstep::stride), account)?
         };
         lockstep.inspect(|it| it.note_taken(&call, was_kept));
         let mut tiles = tiles.await?;
@@ -142,7 +142,7 @@ impl Supply {
         Ok(if call.need == Need::Notice { Vec::new() } else { tiles })
     }
 
-    /// Refuses to read for a voter that has a copy, unless that spares the disks. The one that is
+    /// Refuses to read for a worker that has a copy, unless that spares the disks. The one that is
     /// ahead thus reads more, which keeps them together.
     fn accept(&self, call: &mut GetStretch) -> Result<()> {
         let (local, me) = (&self.local, self.local.me().id);
@@ -151,9 +151,9 @@ impl Supply {
             let brick = (call.stretch.shard, call.stretch.entry);
             let has_passed =
                 self.open.lock().of_passes.get(&brick).is_some_and(|it| it.strong_count() == 0);
-            call.voters.retain(|&voter| voter != me || !has_passed);
+            call.sharers.retain(|&sharer| sharer != me || !has_passed);
             let is_behind = !has_passed && local.stretches.is_far_ahead_of(me, self.run);
-            ensure!(!is_behind, Unavailable, "this voter is too far behind");
+            ensure!(!is_behind, Unavailable, "this sharer is too far behind");
         }
         Ok(())
     }
@@ -163,32 +163,33 @@ impl Supply {
         Some(self.open.lock().of_passes.get(&brick)?.upgrade()?.contents().clone())
     }
 
-    /// Queues the reading of a stretch, unless it is in the cache. Without a `pace` it does so at once.
+    /// Queues the reading of a stretch, unless it is in the cache. Without a `stride` it does so at once.
     fn read(
         &self,
         call: &GetStretch,
         extents: &Extents,
-        pace: Option<Arc<Pace>>,
+        stride: Option<Arc<Stride>>,
         account: &Account,
     ) -> Result<Tiles> {
         let (stretch, store) = (extents.stretch(&call.stretch.tiles, account)?, &self.local.store);
         let bytes = stretch.memory_bytes();
-        Ok(self.local.stretches.get(call, bytes, || match pace {
+        Ok(self.local.stretches.get(call, bytes, || match stride {
             None => store.read_stretch(stretch).boxed(),
-            Some(pace) => {
+            Some(stride) => {
                 let store = store.clone();
                 let reading = async move { store.read_stretch(stretch).await };
-                spawn(async move { pace.in_turn(reading).await }).boxed()
+                spawn(async move { stride.in_turn(reading).await }).boxed()
             }
         }))
     }
 
     /// Starts to fetch or rebuild a stretch that this node lacks, unless it is in the cache.
     fn rebuild(&self, call: &GetStretch, errand: &Errand, account: &Account) -> Tiles {
-        let (Errand { holders, dtype, tiling: part }, stretch) = (errand.clone(), &call.stretch);
-        let source = Source::new(&self.local, stretch.shard, &holders, account).striped(true);
+        let (Errand { replicas, dtype, tiling: part }, stretch) = (errand.clone(), &call.stretch);
+        let source = Source::new(&self.local, stretch.shard, &replicas, account).striped(true);
         let (brick, tiles) = (Named::Entry(stretch.entry), stretch.tiles.clone());
-        let fetching = async move { source.fetch(&Run { brick, dtype, part, tiles }, false).await };
+        let fetching =
+            async move { source.fetch(&TileRun { brick, dtype, part, tiles }, false).await };
         let fetching =
             fetching.map_ok(|sent| sent.into_iter().map(|it| it.cells.encoded).collect());
         self.local.stretches.get(call, STRETCH_BYTES, || spawn(fetching).boxed())

@@ -1,4 +1,4 @@
-//! Whether it pays a run to spare this node's disk, by taking stretches from other voters.
+//! Whether it pays a run to spare this node's disk, by taking stretches from other workers.
 //!
 //! A stretch that is taken costs several times the CPU of one that is read. So it pays only if the
 //! disk is far slower than the cores, and the link can carry a fair part of the disk's load. Each

@@ -11,10 +11,10 @@ use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use halocline_store::{Entry, Extents};
 
-use super::{spawn, voters::Wanted};
+use super::{sharers::Wanted, spawn};
 use crate::{
     local::{PRODUCER_BYTES, Reservation},
-    source::{Run, Source, run_length},
+    source::{Source, TileRun, run_length},
     wire::{STRETCH_BYTES, StretchName},
 };
 
@@ -27,7 +27,7 @@ const STRETCHES_IN_STEP: usize = 4;
 /// A large pass that reads alone joins stretches into reads of up to so many bytes, and has so many on
 /// their way. Each read wakes two threads, and costs the kernel little more than a short one.
 const LONE_READS: (u64, usize) = (3 << 20, 4);
-/// Work that has no voters asks for runs, of which so many of full length are on their way.
+/// Work that has no sharers asks for runs, of which so many of full length are on their way.
 const RUNS_AHEAD: usize = 2;
 /// If it is large, its runs are this many times shorter, so that they can be [throttled](halocline_platform::Throttle).
 const PARTS: usize = 4;
@@ -37,13 +37,13 @@ pub struct Window {
     entry: Entry,
     /// This node's copy.
     own: Option<Arc<Extents>>,
-    /// Whether it may be shared with the other voters, as long as that pays.
+    /// Whether it may be shared with the other sharers, as long as that pays.
     is_cold: bool,
     /// Whether it stops once it would read alone, since reading tile by tile is cheaper then.
     may_give_way: bool,
     has_given_way: bool,
     /// The stretches that have yet to be asked for, and the turn of the first.
-    unasked: VecDeque<Run>,
+    unasked: VecDeque<TileRun>,
     turn: usize,
     coming: VecDeque<Coming>,
     /// The bytes and the stretches that may be on their way without any room to spare.
@@ -63,14 +63,14 @@ impl Window {
     pub fn new(
         source: &Source,
         entry: Entry,
-        all: &Run,
+        all: &TileRun,
         own: Option<Arc<Extents>>,
         is_cold: bool,
     ) -> Self {
         // No length depends on how any copy is compressed.
         let stretches = || all.split_by_bytes(STRETCH_BYTES);
-        let (unasked, reserved) = match &source.voters {
-            Some(voters) if voters.lockstep.is_some() => {
+        let (unasked, reserved) = match &source.sharers {
+            Some(sharers) if sharers.lockstep.is_some() => {
                 (stretches(), (STRETCHES_IN_STEP as u64 * STRETCH_BYTES, STRETCHES_IN_STEP))
             }
             Some(_) => (stretches(), (RESERVED_BYTES, MOST_STRETCHES)),
@@ -83,10 +83,10 @@ impl Window {
             }
         };
         let (unasked, turn) = (unasked.into(), entry.hash.number() as u32 as usize);
-        if let (Some(voters), Some(own)) = (&source.voters, &own)
+        if let (Some(sharers), Some(own)) = (&source.sharers, &own)
             && own.is_worth_preloading(&all.tiles, source.account.priority())
         {
-            voters.supply.note_unread(own);
+            sharers.supply.note_unread(own);
         }
         let (source, coming) = (source.clone(), VecDeque::new());
         let may_give_way = own.as_ref().is_some_and(|own| !own.is_direct());
@@ -127,21 +127,21 @@ impl Window {
 
     /// Asks for as many more stretches as there is room for. It needs the async runtime.
     pub fn fill(&mut self) {
-        let (is_alone, voters) = (
+        let (is_alone, sharers) = (
             self.own.is_some() && !self.source.is_shared(self.is_cold),
-            self.source.voters.clone(),
+            self.source.sharers.clone(),
         );
         self.has_given_way |= is_alone && self.may_give_way;
         if !self.has_more() {
             return;
         }
         let joins = is_alone && !self.source.account.priority().is_small();
-        let most = match &voters {
+        let most = match &sharers {
             _ if joins => LONE_READS.1,
-            Some(voters) if !voters.has_sound_holder() => MOST_STRETCHES,
+            Some(sharers) if !sharers.has_sound_holder() => MOST_STRETCHES,
             _ => self.reserved.1,
         };
-        voters.inspect(|voters| voters.supply.preload_if_fast());
+        sharers.inspect(|sharers| sharers.supply.preload_if_fast());
         while !self.unasked.is_empty() && self.coming.len() < most {
             let (runs, bytes) = self.next_runs(if joins { LONE_READS.0 } else { 0 });
             let held = self.coming.iter().filter(|it| it.room.is_none());
@@ -186,24 +186,28 @@ impl Window {
     }
 
     /// Asks for one stretch, which the caller has room for, and which is the `nth` that it wants of the brick.
-    pub fn ask_at_once(mut self, run: Run, nth: usize) -> BoxFuture<'static, Option<Vec<Bytes>>> {
+    pub fn ask_at_once(
+        mut self,
+        run: TileRun,
+        nth: usize,
+    ) -> BoxFuture<'static, Option<Vec<Bytes>>> {
         self.turn += nth;
         self.ask(run, self.own.is_some() && !self.source.is_shared(self.is_cold))
     }
 
-    fn bytes(&self, run: &Run) -> u64 {
+    fn bytes(&self, run: &TileRun) -> u64 {
         self.own.as_ref().map_or(run.most_bytes(), |own| own.stored_bytes(&run.tiles))
     }
 
     /// What it starts goes on while the pass is busy.
-    fn ask(&self, run: Run, is_alone: bool) -> BoxFuture<'static, Option<Vec<Bytes>>> {
+    fn ask(&self, run: TileRun, is_alone: bool) -> BoxFuture<'static, Option<Vec<Bytes>>> {
         let (source, own, turn) = (self.source.clone(), self.own.clone(), self.turn);
         if let Some(Ok(stretch)) =
             own.as_ref().filter(|_| is_alone).map(|it| it.stretch(&run.tiles, &source.account))
         {
             return source.local.store.read_stretch(stretch).map(Result::ok).boxed();
         }
-        let Some(voters) = source.voters.clone() else {
+        let Some(sharers) = source.sharers.clone() else {
             return spawn(async move {
                 let (local, priority) = (&source.local, source.account.priority());
                 let _turn = local.peers.throttle.turn(local.workers(), priority).await;
@@ -213,7 +217,7 @@ impl Window {
             .boxed();
         };
         let name = StretchName { shard: source.shard, entry: self.entry, tiles: run.tiles.clone() };
-        let wanted = Wanted { voters, source, name, run, turn, own };
+        let wanted = Wanted { sharers, source, name, run, turn, own };
         spawn(async move {
             let tiles = wanted.get().await;
             if tiles.is_some() {

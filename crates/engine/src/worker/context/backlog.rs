@@ -39,7 +39,7 @@ pub struct Backlog {
     /// The passes whose bricks are to be loaded first.
     loading: Line<u64>,
     lending: Semaphore,
-    pace: Mutex<Pace>,
+    throughput: Mutex<Throughput>,
 }
 
 /// What a pass waits for.
@@ -51,7 +51,7 @@ pub enum Queue {
 }
 
 /// It counts only passes over this node's own bricks.
-struct Pace {
+struct Throughput {
     owed: u64,
     done: u64,
     /// Sums that fade, of the passes that have ended and of the seconds for which any was owed.
@@ -77,7 +77,13 @@ impl Backlog {
                 .map(|turns| [(); 2].map(|()| (Line::default(), Semaphore::new(turns)))),
             loading: Line::default(),
             lending: Semaphore::new(SPARES_AT_ONCE),
-            pace: Pace { owed: 0, done: 0, recent: (0.0, 0.0), updated: Instant::now() }.into(),
+            throughput: Throughput {
+                owed: 0,
+                done: 0,
+                recent: (0.0, 0.0),
+                updated: Instant::now(),
+            }
+            .into(),
         }
     }
 
@@ -105,14 +111,14 @@ impl Backlog {
     }
 
     pub fn owe(&self, brick: BrickId, is_borrowed: bool) -> Owed<'_> {
-        self.pace.lock().update().owed += u64::from(!is_borrowed);
+        self.throughput.lock().update().owed += u64::from(!is_borrowed);
         Owed { backlog: self, brick, is_borrowed }
     }
 
     /// See [`Report::backlog`](crate::wire::Report::backlog).
     pub fn passes(&self) -> Option<Passes> {
-        let mut pace = self.pace.lock();
-        let &mut Pace { owed, done, recent: (passes, seconds), .. } = pace.update();
+        let mut throughput = self.throughput.lock();
+        let &mut Throughput { owed, done, recent: (passes, seconds), .. } = throughput.update();
         // Those that are under way count as one.
         let interval = Duration::from_secs_f64(seconds / (passes + 1.0));
         (owed + done > 0).then_some(Passes { owed, done, interval })
@@ -123,7 +129,7 @@ fn draw(brick: BrickId) -> u8 {
     Digest::of_value(&brick).0[0]
 }
 
-impl Pace {
+impl Throughput {
     fn update(&mut self) -> &mut Self {
         let since = std::mem::replace(&mut self.updated, Instant::now());
         self.recent.1 += if self.owed > 0 { since.elapsed().as_secs_f64() } else { 0.0 };
@@ -163,8 +169,8 @@ impl Owed<'_> {
     /// Notes that the pass has been made.
     pub fn pay(&self) {
         if !self.is_borrowed {
-            let mut pace = self.backlog.pace.lock();
-            let Pace { done, recent: (passes, seconds), .. } = pace.update();
+            let mut throughput = self.backlog.throughput.lock();
+            let Throughput { done, recent: (passes, seconds), .. } = throughput.update();
             let kept = 1.0 - 1.0 / (PART_REMEMBERED * *done as f64).max(FEWEST_REMEMBERED);
             (*done, *passes, *seconds) = (*done + 1, *passes * kept + 1.0, *seconds * kept);
         }
@@ -173,6 +179,6 @@ impl Owed<'_> {
 
 impl Drop for Owed<'_> {
     fn drop(&mut self) {
-        self.backlog.pace.lock().update().owed -= u64::from(!self.is_borrowed);
+        self.backlog.throughput.lock().update().owed -= u64::from(!self.is_borrowed);
     }
 }

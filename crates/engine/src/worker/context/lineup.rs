@@ -1,7 +1,7 @@
 //! The order in which a node's bricks get their turns.
 //!
 //! Every node takes the first brick of each of its shards, then the second of each, and so on. A
-//! brick's voters therefore come to it at about the same time, and can share its
+//! brick's workers therefore come to it at about the same time, and can share its
 //! reading. A brick that is not ready holds up no other.
 
 use std::collections::BTreeMap;
@@ -12,28 +12,30 @@ use parking_lot::Mutex;
 use crate::local::Line;
 
 /// How many of its shard's bricks come before a brick, and that shard's number.
-type Place = (usize, u32);
+type Position = (usize, u32);
 
 #[derive(Default)]
 pub struct Lineup {
-    places: Mutex<BTreeMap<BrickId, Place>>,
-    line: Line<Place>,
+    positions: Mutex<BTreeMap<BrickId, Position>>,
+    line: Line<Position>,
 }
 
 impl Lineup {
     /// Notes the order of a shard's bricks.
     pub fn add(&self, shard: u32, bricks: &[BrickId]) {
-        self.places.lock().extend(bricks.iter().copied().zip((0..).map(|before| (before, shard))));
+        self.positions
+            .lock()
+            .extend(bricks.iter().copied().zip((0..).map(|before| (before, shard))));
     }
 
-    fn place(&self, brick: BrickId) -> Option<Place> {
-        self.places.lock().get(&brick).copied()
+    fn position(&self, brick: BrickId) -> Option<Position> {
+        self.positions.lock().get(&brick).copied()
     }
 
     /// Waits for a `turn`, and stands back whenever an earlier brick wants one too.
     pub async fn in_order<F: Future>(&self, brick: BrickId, turn: impl Fn() -> F) -> F::Output {
-        let Some(place) = self.place(brick) else { return turn().await };
-        self.line.wait(place, turn).await
+        let Some(position) = self.position(brick) else { return turn().await };
+        self.line.wait(position, turn).await
     }
 
     /// The same in the order of the bricks' numbers.

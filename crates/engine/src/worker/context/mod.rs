@@ -34,7 +34,7 @@ use crate::{
     crosscheck::Author,
     local::LocalNode,
     replicator::Restorer,
-    source::{Supply, Voters},
+    source::{Sharers, Supply},
     wire::{Portion, RunId, Setup, Spec, Subject},
 };
 
@@ -136,21 +136,21 @@ impl Context {
     }
 
     /// Those with whom this node may share the reading of a brick. None if the job is too small.
-    pub fn voters(&self, brick: BrickId) -> Option<Voters> {
+    pub fn sharers(&self, brick: BrickId) -> Option<Sharers> {
         let priority = self.resources.output_account().priority();
-        let voters = || Voters::new(&self.supply, self.routes.replicas(brick));
-        self.local.settings.sharing.covers(priority).then(voters)
+        let sharers = || Sharers::new(&self.supply, self.routes.replicas(brick));
+        self.local.settings.sharing.covers(priority).then(sharers)
     }
 
-    /// The same for the tables that a brick takes. Its voters may be those of a stripe.
-    pub fn takers(&self, brick: BrickId) -> Option<Voters> {
-        let (voters, me) = (self.voters(brick)?, self.local.me().id);
+    /// The same for the tables that a brick takes. Its workers may be those of a stripe.
+    pub fn takers(&self, brick: BrickId) -> Option<Sharers> {
+        let (sharers, me) = (self.sharers(brick)?, self.local.me().id);
         let ids = self.stripes.nodes_of(self.plan.layout().shard_of(brick));
         if !ids.contains(&me) {
-            return Some(voters);
+            return Some(sharers);
         }
         let nodes = self.routes.nodes().into_iter().filter(|node| ids.contains(&node.id));
-        Some(Voters::new(&self.supply, nodes.collect()))
+        Some(Sharers::new(&self.supply, nodes.collect()))
     }
 
     /// Does some work on a core, ahead of the run's own bricks because other nodes wait for it.

@@ -320,7 +320,7 @@ impl RunProgress {
         InPhase { progress: self, brick, phase, _waiting }
     }
 
-    /// The phase of each brick of the chart that is past [`Phase::Queued`] here, by its place in the chart.
+    /// The phase of each brick of the chart that is past [`Phase::Queued`] here, by its position in the chart.
     pub fn phases(&self, plan: &StagePlan, report: &Report) -> Vec<(u16, Phase)> {
         let Shown { bricks, .. } = Shown::of(plan.layout(), &plan.stage().output);
         let (made, under_way) = (self.made.lock(), self.under_way.lock());
@@ -338,7 +338,7 @@ impl RunProgress {
                 }
             }
         };
-        (0..).zip(bricks).filter_map(|(place, brick)| Some((place, phase(brick)?))).collect()
+        (0..).zip(bricks).filter_map(|(position, brick)| Some((position, phase(brick)?))).collect()
     }
 }
 

@@ -56,12 +56,12 @@ impl Resources {
         let for_reads = if access == Access::Uncached { cores + 1 } else { 0 };
         // Keepers are waiting for each shard that this node holds, so none may queue for a turn.
         let holds = |plan: &&StripePlan| plan.holders().contains(&local.me().id);
-        let lanes: usize = spec.stripes.iter().filter(holds).map(|plan| plan.lanes).sum();
+        let slots: usize = spec.stripes.iter().filter(holds).map(|plan| plan.slots).sum();
         let summary_bytes = local.memory.summary_inputs(0, false).bytes();
         Self {
             output_account: account(priority).timed(timer, Activity::Compute),
             exchange_account: account(priority.awaited()).timed(timer, Activity::Summarise),
-            output_turns: Semaphore::new(cores + 2 + lanes + for_disks + for_reads),
+            output_turns: Semaphore::new(cores + 2 + slots + for_disks + for_reads),
             borrowed_turns: Semaphore::new(cores + 2),
             followed_turns: Semaphore::new(cores),
             lineup: Lineup::default(),

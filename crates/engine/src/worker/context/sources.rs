@@ -14,7 +14,7 @@ use tokio::sync::OnceCell;
 
 use crate::{
     local::LocalNode,
-    source::{OpenBrick, Pinned, Source, Voters},
+    source::{OpenBrick, Pinned, Sharers, Source},
     wire::{Loan, SourceShard, Spec},
     worker::plan::StagePlan,
 };
@@ -137,17 +137,17 @@ impl Sources {
         Ok(StoredBrick { shard: manifest.shard, entry: self.read(manifest).await?.entry(brick)? })
     }
 
-    /// Opens a brick of an array. Its reading may be shared with any `voters`.
+    /// Opens a brick of an array. Its reading may be shared with any `sharers`.
     pub async fn open(
         &self,
         array: Stored,
         brick: BrickId,
-        voters: Option<Voters>,
+        sharers: Option<Sharers>,
         account: &Account,
     ) -> Result<OpenBrick> {
         let manifest = self.manifest(array, brick)?;
         let entry = self.find(&manifest, brick).await?.entry;
-        let source = self.source(&manifest, account).shared_with(voters);
+        let source = self.source(&manifest, account).shared_with(sharers);
         match source.open_if_pinned(entry) {
             Some(brick) => Ok(brick),
             None => source.open(entry).await,

@@ -6,13 +6,13 @@ use halocline_core::{NodeId, Placement, Result};
 
 use crate::{
     local::LocalNode,
-    source::{Lane, Lockstep, Pace, Supply, Turns, Voters},
+    source::{Lockstep, Sharers, Slot, Stride, Supply, Turns},
     wire::StripePlan,
 };
 
 /// The stretches that a keeper asks for at once. That is half of what its passes have room for, so a
 /// shard that is behind can have more than its share.
-const TAKES_A_LANE: usize = 16;
+const TAKES_A_SLOT: usize = 16;
 
 /// Both maps are by member. A stripe that has dissolved is still listed.
 pub struct Stripes {
@@ -26,9 +26,9 @@ impl Stripes {
     pub fn new(local: &LocalNode, plans: &[StripePlan], sources: &Placement) -> Self {
         let mut stripes =
             Self { me: local.me().id, plans: BTreeMap::new(), locksteps: BTreeMap::new() };
-        let lanes = plans.iter().map(|plan| plan.lanes).max().unwrap_or(0);
+        let slots = plans.iter().map(|plan| plan.slots).max().unwrap_or(0);
         let disk = Turns::new(local.workers().reads());
-        let link = Turns::new(TAKES_A_LANE * lanes);
+        let link = Turns::new(TAKES_A_SLOT * slots);
         for plan in plans.iter().cloned().map(Arc::new) {
             for (place, &index) in plan.stripe.members.iter().enumerate() {
                 stripes.plans.insert(index, plan.clone());
@@ -40,9 +40,9 @@ impl Stripes {
                 } else {
                     continue;
                 };
-                let pace = Pace::new(turns, bytes);
+                let stride = Stride::new(turns, bytes);
                 let lockstep =
-                    holder.map(|it| Lockstep::new(it, &plan.takers(place), plan.lanes, pace));
+                    holder.map(|it| Lockstep::new(it, &plan.takers(place), plan.slots, stride));
                 stripes.locksteps.extend(lockstep.map(|it| (index, it.into())));
             }
         }
@@ -69,15 +69,15 @@ impl Stripes {
         self.plans.len()
     }
 
-    /// Prepares one of a shard's bricks. If its voters keep in step, it also [gets a lane](Lockstep::enter).
+    /// Prepares one of a shard's bricks. If its workers keep in step, it also [gets a slot](Lockstep::enter).
     pub async fn enter<T>(
         &self,
         shard: u32,
         preparing: impl Future<Output = Result<T>>,
-    ) -> Result<(Option<Lane>, T)> {
+    ) -> Result<(Option<Slot>, T)> {
         let Some(lockstep) = self.lockstep(shard) else { return Ok((None, preparing.await?)) };
-        let (lane, prepared) = lockstep.enter(preparing).await;
-        Ok((Some(lane), prepared?))
+        let (slot, prepared) = lockstep.enter(preparing).await;
+        Ok((Some(slot), prepared?))
     }
 
     /// See [`Outlook::patience`](crate::wire::Outlook::patience).
@@ -91,10 +91,10 @@ impl Stripes {
     }
 
     /// Those with whom this node reads a shard's source for its output. None unless it has a place.
-    pub fn voters(&self, shard: u32, supply: &Arc<Supply>) -> Option<Voters> {
+    pub fn sharers(&self, shard: u32, supply: &Arc<Supply>) -> Option<Sharers> {
         Some(match self.lockstep(shard)? {
-            lockstep if lockstep.has_company_for(self.me) => Voters::in_step(supply, lockstep),
-            _ => Voters::new(supply, Vec::new()),
+            lockstep if lockstep.has_company_for(self.me) => Sharers::in_step(supply, lockstep),
+            _ => Sharers::new(supply, Vec::new()),
         })
     }
 

@@ -207,8 +207,8 @@ fn for_pass(
     let tiling = layout.tiling(&region);
     let slices = tiling.positions().points().map(|position| tiling.tile(&position));
     if boxes.len() > 1 && slices.eq(boxes.iter().map(|it| it.region.clone())) {
-        return halocline_pass::Halo::in_slices(tiling, move |place, cells| {
-            boxes[place].cells.unpack(dtype, &boxes[place].region, cells)
+        return halocline_pass::Halo::in_slices(tiling, move |index, cells| {
+            boxes[index].cells.unpack(dtype, &boxes[index].region, cells)
         });
     }
     halocline_pass::Halo::new(region.clone(), move || assemble(&boxes, &region, dtype))

@@ -229,7 +229,7 @@ impl Interest<'_> {
         let (Self { context, brick, reads, load }, work) = (self, self.load.all.start_work());
         let (account, budget) =
             (context.resources.exchange_account(), &context.local.memory.kept_tiles);
-        let open = |&array| context.sources.open(array, *brick, context.voters(*brick), account);
+        let open = |&array| context.sources.open(array, *brick, context.sharers(*brick), account);
         let bricks = are_cold(context, try_join_all(reads.keys().map(open)).await.ok()?).await?;
         let sizes = bricks.iter().zip(reads.values()).map(|(open, cells)| open.stored_bytes(cells));
         let bytes = Some(sizes.sum::<u64>()).filter(|bytes| 2 * bytes <= budget.bytes())?;

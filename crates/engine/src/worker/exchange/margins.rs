@@ -1,4 +1,4 @@
-//! Halos that each voter makes for itself, from stored tiles that it fetches as a table's.
+//! Halos that each worker makes for itself, from stored tiles that it fetches as a table's.
 //!
 //! A stored tile has a hash that its sender did not make, so such a *margin* needs no witness. It
 //! waits for no other brick, and any node with a copy can supply it.

@@ -2,7 +2,7 @@
 //!
 //! A node's bricks stand in one *queue* across all its shards, in the scan's direction. Those at its
 //! head are *loaded*: their stored tiles are pinned in the cache until the output is made, and serve any
-//! total, witness or boundary meanwhile. Every node has the same order, so a brick's voters load it
+//! total, witness or boundary meanwhile. Every node has the same order, so a brick's workers load it
 //! at about the same time, and share that reading.
 //!
 //! A summary of a brick that is further back waits for it, but only while this node has *work*: a
@@ -39,7 +39,7 @@ pub const SETTLING: Duration = Duration::from_millis(2);
 /// Fewer would leave nodes waiting for seeds, and more would keep seeds in the memo for longer.
 const COLUMNS_A_NODE: u64 = 4;
 
-/// A brick's place in the queue. Lower ones go first.
+/// A brick's position in the queue. Lower ones go first.
 pub type Rank = (u64, BrickId);
 
 pub struct BrickQueue {
@@ -177,7 +177,7 @@ impl BrickQueue {
         let wanted = plan.cells_stored(&[plan.root()], brick)?;
         let account = context.resources.output_account();
         let open = |(array, cells)| async move {
-            let opening = context.sources.open(array, brick, context.voters(brick), account);
+            let opening = context.sources.open(array, brick, context.sharers(brick), account);
             Ok((opening.await?, cells))
         };
         try_join_all(wanted.into_iter().map(open)).await
@@ -197,7 +197,7 @@ impl BrickQueue {
         *self.is_cold.get_or_init(look).await
     }
 
-    /// Waits until a brick is at the head of the queue, and loads it. One that no other voter reads
+    /// Waits until a brick is at the head of the queue, and loads it. One that no other worker reads
     /// with this node is loaded only if it `is_summarised` here.
     pub async fn join(&self, brick: BrickId, is_summarised: bool) -> Option<Ticket<'_>> {
         let rank = self.rank(brick);

@@ -210,7 +210,7 @@ impl<'a> ReduceOperator<'a> {
     ) -> Result<Option<BTreeMap<Stored, Region>>> {
         let (Exchange { context, plan, .. }, operator) = (&**self.exchange, self.operator);
         let (this, axis) = (plan.operator(operator), self.reduce.axis);
-        if plan.depth(operator) > 0 || self.is_borrowed(brick) || context.voters(brick).is_none() {
+        if plan.depth(operator) > 0 || self.is_borrowed(brick) || context.sharers(brick).is_none() {
             return Ok(None);
         }
         let (cells, mut reads) =

@@ -178,12 +178,12 @@ impl<'a> ScanOperator<'a> {
     pub fn part_in_total(&self, brick: BrickId) -> Option<(Tree, Role)> {
         let (Exchange { context, plan, .. }, operator) = (&**self.exchange, self.operator);
         plan.confirmed_column(operator, brick).filter(|it| it.dependants() > 0)?;
-        let place = context.summarisers(brick).iter().position(|it| it == context.local.me())?;
+        let position = context.summarisers(brick).iter().position(|it| it == context.local.me())?;
         let column = plan.column(operator, brick).ok()?.id();
         let tree = Tree { operator, column, portion: Portion::All };
         match self.needs_witness(brick) {
             true => Some((tree, Role::Witness)),
-            false => (place == 0).then_some((tree, Role::Author)),
+            false => (position == 0).then_some((tree, Role::Author)),
         }
     }
 

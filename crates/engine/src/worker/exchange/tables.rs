@@ -1,7 +1,7 @@
 //! Getting hold of the cells that a pass takes from an array on another grid.
 //!
 //! Most tables' tiles stream to the pass through the supply, in the order in which it takes them. Its
-//! voters that have a copy share one reading, and so do those that lack one.
+//! workers that have a copy share one reading, and so do those that lack one.
 //!
 //! Many bricks take the same tiles of a *repeated* table, such as a mask or a climatology. Those are
 //! read from this node's disk if they are there, and are otherwise fetched once for all of its bricks.
@@ -31,8 +31,8 @@ use crate::{
 
 /// The bricks of a table that one pass opens at once.
 const AT_ONCE: usize = 16;
-/// Going through this many places takes less time than waiting for a turn on a busy core.
-const FEW_PLACES: usize = 1024;
+/// Going through this many positions takes less time than waiting for a turn on a busy core.
+const FEW_POSITIONS: usize = 1024;
 /// What a pass reserves for the tiles that are on their way from all its tables.
 const ARRIVING_BYTES: u64 = 8 << 20;
 /// The most for a shard in a stripe. Its keepers have a pass for every member, and more would only
@@ -63,11 +63,11 @@ impl Tables {
             Action::Gather(gather) => &gather.indices[..],
             _ => &[],
         });
-        let places = indices.map(|index| match index {
+        let positions = indices.map(|index| match index {
             Index::Lookup { places, .. } => places.len(),
             _ => 0,
         });
-        let has_long_lists = places.sum::<usize>() > FEW_PLACES;
+        let has_long_lists = positions.sum::<usize>() > FEW_POSITIONS;
         let repeated = Arc::new(operators.iter().filter_map(|it| repeats(&plan, it)).collect());
         let workers = context.local.workers();
         let opening_turns = Arc::new(Semaphore::new(workers.cores() + workers.disks()));
@@ -91,7 +91,7 @@ impl Tables {
         !self.has_long_lists && (is_small || self.plan.formula().layout.is_none())
     }
 
-    /// Does work that goes through the formula's lists of places. If they are long it takes a turn on
+    /// Does work that goes through the formula's lists of positions. If they are long it takes a turn on
     /// a core, since the threads that pass messages must never be held up.
     pub async fn search<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         if self.has_long_lists { self.context.compute_for_exchange(work).await } else { work() }
@@ -136,8 +136,8 @@ impl Tables {
                 stream::iter(shards).map(find).buffer_unordered(AT_ONCE).try_concat().await?,
             );
         }
-        let hash = |(places, bricks): (Digest, Vec<BrickId>)| {
-            Digest::of_value(&(places, Vec::from_iter(bricks.iter().map(|it| hashes[it]))))
+        let hash = |(positions, bricks): (Digest, Vec<BrickId>)| {
+            Digest::of_value(&(positions, Vec::from_iter(bricks.iter().map(|it| hashes[it]))))
         };
         Ok(slabs.into_iter().map(hash).collect())
     }
@@ -262,8 +262,8 @@ impl Tables {
             (&*self.context, table.layout.shard_of(brick));
         let entry = self.manifest(table, shard, account).await?.entry(brick)?;
         let (alone, replicas) = self.source(table, shard, account);
-        let voters = self.context.takers(taker).map(|it| it.placed_alike(&replicas));
-        let shared = alone.clone().shared_with(voters);
+        let sharers = self.context.takers(taker).map(|it| it.placed_alike(&replicas));
+        let shared = alone.clone().shared_with(sharers);
         let source = if held.is_some() { alone } else { shared.clone().opened_for(sources.access) };
         if replicas.contains(local.me())
             && let Some(own) = self.open_here(&source, Named::Entry(entry)).await
@@ -282,27 +282,30 @@ impl Tables {
     }
 }
 
-/// A hash of the places that some of a gather's cells take, with any constants there, and the stored
-/// bricks that have those places.
+/// A hash of the positions that some of a gather's cells take, with any constants there, and the stored
+/// bricks that have those positions.
 fn what_is_taken(
     plan: &FormulaPlan,
     operator: usize,
     gather: &Gather,
     cells: &Region,
 ) -> Result<(Digest, Vec<BrickId>)> {
-    let places = (gather.project(cells), gather.lookups(cells));
+    let positions = (gather.project(cells), gather.lookups(cells));
     match &gather.table {
         Table::Constant(region, all) => {
             let constants =
-                halocline_pass::cut(region, all, &places.0, plan.operator(operator).dtype);
-            Ok((Digest::of_value(&(places, Digest::of(&constants))), Vec::new()))
+                halocline_pass::cut(region, all, &positions.0, plan.operator(operator).dtype);
+            Ok((Digest::of_value(&(positions, Digest::of(&constants))), Vec::new()))
         }
         Table::Stored(array) => {
             let (layout, taken) = (&plan.table(*array)?.layout, gather.taken(cells));
             let is_taken = |&brick: &BrickId| {
                 layout.clip(brick, &taken.bounds).is_some_and(|part| taken.meets(&part))
             };
-            Ok((Digest::of_value(&places), layout.bricks(&taken.bounds).filter(is_taken).collect()))
+            Ok((
+                Digest::of_value(&positions),
+                layout.bricks(&taken.bounds).filter(is_taken).collect(),
+            ))
         }
     }
 }

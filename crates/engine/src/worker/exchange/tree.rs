@@ -335,12 +335,12 @@ impl<'a> ColumnTree<'a> {
             return Ok(true);
         }
         let Term::Total(later) = later else { return Ok(false) };
-        // A scan's output asks for its bricks' totals as it comes to them, which sets their pace.
-        let is_paced = || {
+        // A scan's output asks for its bricks' totals as it comes to them, which spreads them out.
+        let is_spread_out = || {
             let last = self.column.last_brick(later);
             self.reduction().is_none() && plan.confirmed_column(operator, last).is_some()
         };
-        if later.level < LEAST_LEAVES.ilog2() || is_paced() {
+        if later.level < LEAST_LEAVES.ilog2() || is_spread_out() {
             return Ok(false);
         }
         // As many nodes hold each total as vote on its sum with its sibling.

@@ -36,14 +36,14 @@ impl Opened {
         account: &Account,
     ) -> Result<Self> {
         let (mut opening, mut bricks, brick) = (Vec::new(), BTreeMap::new(), inputs.brick);
-        let voters = context.voters(brick);
+        let sharers = context.sharers(brick);
         for &operator in inputs.parts.keys() {
             let Action::Read(array) = inputs.plan.operator(operator).action else { continue };
             if let Some(tiles) = loaded.get(&array) {
                 bricks
                     .insert(operator, context.sources.open_loaded(array, tiles.clone(), account)?);
             } else {
-                let open = context.sources.open(array, brick, voters.clone(), account);
+                let open = context.sources.open(array, brick, sharers.clone(), account);
                 opening.push(async move { Result::<_>::Ok((operator, open.await?)) });
             }
         }

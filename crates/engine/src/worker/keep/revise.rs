@@ -23,7 +23,7 @@ use halocline_store::{
 use super::{Identities, Keeper, MadeRow, RowPlan};
 use crate::{
     local::{PRODUCER_BYTES, PollReady, Row},
-    source::{Run, Source, run_length},
+    source::{Source, TileRun, run_length},
     wire::{Named, Partial},
     worker::{
         context::{Made, StoredBrick},
@@ -200,7 +200,7 @@ impl Keeper<'_> {
         let shard = earlier.shard(self.context.plan.layout().shard_of(member.key.brick));
         let source = Source::new(local, shard, &holder, account);
         let (dtype, part) = (member.contents.dtype, member.contents.tiling.clone());
-        let all = Run { brick: Named::Entry(member.entry()), dtype, part, tiles };
+        let all = TileRun { brick: Named::Entry(member.entry()), dtype, part, tiles };
         let _memory = local.memory.buffers(PRODUCER_BYTES, account).await?;
         for run in all.split(run_length(&all.part)) {
             let (row, revision, numbers) = (row.clone(), revision.clone(), run.tiles.clone());

@@ -18,7 +18,7 @@ use crate::{
     Phase,
     local::{Producer, Reservation, Row},
     replicator::Copy,
-    source::Lane,
+    source::Slot,
     worker::{
         balance::PendingTerm,
         context::{Context, Made, Origin},
@@ -31,10 +31,10 @@ use crate::{
 
 /// What a brick holds among the node's other bricks.
 #[derive(Default)]
-struct Place<'a> {
+struct Permits<'a> {
     column_turn: Option<ColumnTurn<'a>>,
     ticket: Option<Ticket<'a>>,
-    lane: Option<Lane>,
+    slot: Option<Slot>,
     owed: Option<OwedTotal<'a>>,
 }
 
@@ -69,12 +69,12 @@ impl FormulaMaker {
         // before it in its column, and it fetches the cells of halos only if it turns out to need them.
         let (previous, owed) = (self.reuse.previous_output(brick), self.exchange.owe_total(brick));
         let preparing = Box::pin(async {
-            let (place, halos) = match previous {
-                Some(_) => (Place::default(), HaloFetch::Later),
-                None => (self.take_place(brick).await, HaloFetch::Now),
+            let (permits, halos) = match previous {
+                Some(_) => (Permits::default(), HaloFetch::Later),
+                None => (self.take_permits(brick).await, HaloFetch::Now),
             };
             let memory = self.reserve_inputs(brick).await?;
-            let total = place.ticket.as_ref().map(|_| self.exchange.summarise_ahead(brick));
+            let total = permits.ticket.as_ref().map(|_| self.exchange.summarise_ahead(brick));
             let inputs =
                 join(self.gather_inputs(brick, halos), OptionFuture::from(total)).await.0?;
             let (key, term) =
@@ -82,21 +82,21 @@ impl FormulaMaker {
             let lock = self.reuse.lock(key.cache_key).await;
             let deciding =
                 BrickPlan::decide(&self.context, &self.reuse, shard, key, inputs, previous);
-            Ok((deciding.await?, key, term, place, (lock, memory)))
+            Ok((deciding.await?, key, term, permits, (lock, memory)))
         });
-        let (lane, (decided, key, term, place, _held)) =
+        let (slot, (decided, key, term, permits, _held)) =
             stripes.enter(shard.index, preparing).await?;
-        let place = Place { lane, owed, ..place };
+        let permits = Permits { slot, owed, ..permits };
         let ((placed, mut imprint), origin) = match decided {
             BrickPlan::Link(placed) => ((placed, Imprint::default()), Origin::Linked),
             BrickPlan::Partial { work, stale, kept } => {
                 let purpose = Purpose::Redo(stale.clone());
-                let computing = self.compute(shard, key, work, purpose, Some(*kept), place);
+                let computing = self.compute(shard, key, work, purpose, Some(*kept), permits);
                 (computing.await?, Origin::Redone(stale))
             }
             BrickPlan::Full(work) => {
                 let purpose = Purpose::Output(plan.cells_of(brick));
-                (self.compute(shard, key, work, purpose, None, place).await?, Origin::New)
+                (self.compute(shard, key, work, purpose, None, permits).await?, Origin::New)
             }
         };
         let balance = term.complete(&placed.total_hashes);
@@ -113,7 +113,7 @@ impl FormulaMaker {
             let column_turn = self.exchange.column_turn(brick).await;
             Ok((self.prepare_to_fold(brick, HaloFetch::Now).await?, column_turn))
         });
-        let (_lane, ((work, key, term, _memory), column_turn)) =
+        let (_slot, ((work, key, term, _memory), column_turn)) =
             stripes.enter(plan.layout().shard_of(brick), preparing).await?;
         let (tiles, origin): (Box<dyn Producer>, _) = match self.reuse.open(key).await {
             Some(copy) => (Box::new(Copy::new(copy, None)), Origin::Linked),
@@ -193,20 +193,20 @@ impl FormulaMaker {
         resources.reserve_inputs(self.exchange.input_bytes(brick, &[self.plan.root()]).await).await
     }
 
-    async fn take_place(&self, brick: BrickId) -> Place<'_> {
+    async fn take_permits(&self, brick: BrickId) -> Permits<'_> {
         let column_turn = self.exchange.column_turn(brick).await;
         let shard = self.plan.layout().shard_of(brick);
-        // The voters of a striped shard keep to their own order, and not to the queue's. A borrowed
+        // The workers of a striped shard keep to their own order, and not to the queue's. A borrowed
         // brick would hold the queue up.
         if self.context.stripes.of(shard).is_some() || self.context.borrows(shard) {
-            return Place { column_turn, ..Place::default() };
+            return Permits { column_turn, ..Permits::default() };
         }
         let ticket = tokio::select! {
             biased;
             () = self.context.standings.followed(shard) => None,
             ticket = self.exchange.ticket(brick) => ticket,
         };
-        Place { column_turn, ticket, ..Place::default() }
+        Permits { column_turn, ticket, ..Permits::default() }
     }
 
     /// Waits for whatever the brick needs from other nodes.
@@ -227,9 +227,9 @@ impl FormulaMaker {
         scans: &[usize],
     ) -> Result<(Output, Vec<PromisedTotal>)> {
         let Context { local, plan, stripes, supply, .. } = &*self.context;
-        let voters = stripes.voters(plan.layout().shard_of(opened.inputs.brick()), supply);
-        if let (Some(voters), Purpose::Output(_)) = (voters, &purpose) {
-            opened.bricks.values_mut().for_each(|brick| brick.read_with(voters.clone()));
+        let sharers = stripes.sharers(plan.layout().shard_of(opened.inputs.brick()), supply);
+        if let (Some(sharers), Purpose::Output(_)) = (sharers, &purpose) {
+            opened.bricks.values_mut().for_each(|brick| brick.read_with(sharers.clone()));
         }
         let cells_made = self.context.work.counter(opened.inputs.brick());
         let mut totals = ScanTotals::of(&opened.inputs);
@@ -249,7 +249,7 @@ impl FormulaMaker {
         work: Work,
         purpose: Purpose,
         kept: Option<Inheritance>,
-        Place { column_turn, ticket, lane, owed }: Place<'_>,
+        Permits { column_turn, ticket, slot, owed }: Permits<'_>,
     ) -> Result<(Placed, Imprint)> {
         let Context { resources, progress, standings, stripes, .. } = &*self.context;
         let handed_on = column_turn.iter().flat_map(ColumnTurn::scans).copied();
@@ -268,7 +268,7 @@ impl FormulaMaker {
         drop(owed);
         let _phase = progress.enter(key.brick, Phase::Computing);
         let imprint = stripes.of(shard.index).map(|_| Arc::<Mutex<Imprint>>::default());
-        let output = output.imprinting(key, imprint.clone()).in_lane(lane);
+        let output = output.imprinting(key, imprint.clone()).in_slot(slot);
         let placed = write(&self.context, shard, key, output, turn).await?;
         Ok((placed, imprint.map(|imprint| *imprint.lock()).unwrap_or_default()))
     }

@@ -112,7 +112,7 @@ impl ImportMaker {
         let form = form_of(&self.context, key.brick);
         let tiling = form.tiling.clone();
         let tile_bytes = tiling.largest_tile() * dtype.size() as u64;
-        // It waits on the network, so it takes its memory from the budget whose holders may do that.
+        // It waits on the network, so it takes its memory from the budget whose owners may do that.
         let memory = resources
             .reserve_inputs(local.draft_bytes(&form) + TILES_AT_ONCE as u64 * tile_bytes)
             .await?;
@@ -147,18 +147,18 @@ impl ImportMaker {
     async fn fetch(&self, supply: &Supply, tiles: &[Region]) -> Result<Vec<EncodedCells>> {
         let Context { local, id, routes, resources, .. } = &*self.context;
         let (nodes, mut by_reader) = (&routes.nodes(), BTreeMap::<_, Vec<usize>>::new());
-        for (place, tile) in tiles.iter().enumerate() {
-            by_reader.entry(supply.readers(tile, nodes)[0].id).or_default().push(place);
+        for (position, tile) in tiles.iter().enumerate() {
+            by_reader.entry(supply.readers(tile, nodes)[0].id).or_default().push(position);
         }
-        let fetch = |places: Vec<usize>| async move {
-            let readers = supply.readers(&tiles[places[0]], nodes);
-            let tiles = places.iter().map(|&place| tiles[place].clone()).collect();
+        let fetch = |positions: Vec<usize>| async move {
+            let readers = supply.readers(&tiles[positions[0]], nodes);
+            let tiles = positions.iter().map(|&position| tiles[position].clone()).collect();
             let call = GetImported { run: *id, tiles, taker: local.me().id };
             let account = resources.output_account();
             let ask = |readers| local.peers.any(readers, &call, timeouts::SLOW_IMPORT, account);
             let sent = self.late_readers.last(readers, timeouts::SLOW_IMPORT, ask).await?;
-            ensure!(sent.len() == places.len(), Corrupt, "a reader sent too few tiles");
-            Result::<_>::Ok(places.into_iter().zip(sent))
+            ensure!(sent.len() == positions.len(), Corrupt, "a reader sent too few tiles");
+            Result::<_>::Ok(positions.into_iter().zip(sent))
         };
         let requests =
             by_reader.values().flat_map(|all| all.chunks(REQUEST_TILES).map(<[_]>::to_vec));

@@ -21,7 +21,7 @@ use tokio::sync::oneshot;
 
 use crate::{
     local::Producer,
-    source::Lane,
+    source::Slot,
     wire::hash_lanes,
     worker::{
         exchange::{Launched, PromisedTotal, pass_bytes},
@@ -87,7 +87,7 @@ pub struct Output {
     imprint: Option<(Key, Arc<Mutex<Imprint>>)>,
     /// Whether the pass lacks a tile, so that trying again in the same turn would be in vain.
     is_waiting: bool,
-    _lane: Option<Lane>,
+    _slot: Option<Slot>,
     cells_made: Arc<AtomicU64>,
 }
 
@@ -107,7 +107,7 @@ impl Output {
             host,
             imprint: None,
             is_waiting: false,
-            _lane: None,
+            _slot: None,
             cells_made: Arc::default(),
         }
     }
@@ -117,9 +117,9 @@ impl Output {
         Self { cells_made, ..self }
     }
 
-    /// Has it keep a lane until its last tile is made. The next brick does not wait for the disk.
-    pub fn in_lane(self, lane: Option<Lane>) -> Self {
-        Self { _lane: lane, ..self }
+    /// Has it keep a slot until its last tile is made. The next brick does not wait for the disk.
+    pub fn in_slot(self, slot: Option<Slot>) -> Self {
+        Self { _slot: slot, ..self }
     }
 
     /// Has it add each tile that it makes to an imprint of the brick with this key.

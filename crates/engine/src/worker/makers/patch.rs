@@ -169,7 +169,7 @@ impl PatchMaker {
         let index = self.base.layout.shard_of(brick);
         let lacking = || error!(Corrupt, "the version lacks shard {index}");
         let manifest = self.manifests.get(&index).ok_or_else(lacking)?;
-        // Only one of a striped shard's voters has the base.
+        // Only one of a striped shard's workers has the base.
         let is_striped = sources.is_striped(self.base.cells);
         is_striped.then(|| self.borrow_base(index));
         let old @ StoredBrick { shard, entry } = sources.find(manifest, brick).await?;

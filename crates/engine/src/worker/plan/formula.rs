@@ -14,7 +14,7 @@ use crate::{
     wire::{Kept, Portion, Tree},
 };
 
-/// An operator is named by its place in the formula.
+/// An operator is named by its position in the formula.
 pub struct FormulaPlan {
     stage: Arc<StagePlan>,
     formula: Arc<Formula>,
@@ -35,8 +35,8 @@ impl FormulaPlan {
         ensure!(depths.iter().all(|&it| it < DEPTHS), Invalid, "a stage has too many exchanges");
         let outlines = formula.operators.iter().map(Operator::outline).collect();
         let mut feeds_exchange = vec![false; formula.operators.len()];
-        for (place, operator) in formula.operators.iter().enumerate().rev() {
-            if operator.exchanges() || feeds_exchange[place] {
+        for (position, operator) in formula.operators.iter().enumerate().rev() {
+            if operator.exchanges() || feeds_exchange[position] {
                 operator.inputs.iter().for_each(|&input| feeds_exchange[input] = true);
             }
         }

@@ -11,7 +11,7 @@
 //! - A node that may have miscalculated, or whose folder has been on another machine, reads no page.
 //! - A brick is listed after its file has been synced, and is taken up only if that still opens.
 //! - It is read through before its shard is sealed, since a crash is when a disk is likeliest to err.
-//!   That comes last, so that the node keeps up with its fellow voters, and reads once however often it restarts.
+//!   That comes last, so that the node keeps up with its fellow workers, and reads once however often it restarts.
 //! - A page that is torn or lost fails its hash, and its bricks are made again.
 
 use std::{

@@ -36,7 +36,7 @@ impl StoredTotals {
         key: Digest,
         make: impl Future<Output = Result<Partial>>,
     ) -> Result<Partial> {
-        // The holder may be waiting for a witness, and that for the memory which this caller holds.
+        // The owner may be waiting for a witness, and that for the memory which this caller holds.
         let lock = timeout(timeouts::SHARED_TOTAL, self.reuse.lock(key)).await.ok().flatten();
         let total = match self.reuse(key).await {
             Some(total) => total,
@@ -49,7 +49,7 @@ impl StoredTotals {
     /// Reads a total, and counts it as reused in the job's stats unless the job has stored it.
     pub async fn reuse(&self, key: Digest) -> Option<Partial> {
         let Context { id, resources, .. } = &*self.reuse.context;
-        let is_earlier = self.keeper(key) != Some(id.stage.job);
+        let is_earlier = self.job_with(key) != Some(id.stage.job);
         let total = self.read(key).await?;
         resources.exchange_account().add(Counter::TotalsReused, is_earlier.into());
         Some(total)
@@ -57,7 +57,7 @@ impl StoredTotals {
 
     /// The job whose total with this key the run may read. Its own counts even if it may reuse
     /// nothing, since a node that lags or has restarted asks long after the memo has dropped one.
-    fn keeper(&self, key: Digest) -> Option<JobId> {
+    fn job_with(&self, key: Digest) -> Option<JobId> {
         let Context { local, id, .. } = &*self.reuse.context;
         let is_trusted = self.reuse.is_sound && !self.reuse.doubts(id.stage.job);
         if is_trusted && local.totals.has(id.stage.job, key) {
@@ -68,11 +68,11 @@ impl StoredTotals {
 
     /// Whether [`read`](Self::read) is likely to find this key. It does no I/O.
     pub fn has(&self, key: Digest) -> bool {
-        self.keeper(key).is_some()
+        self.job_with(key).is_some()
     }
 
     pub async fn read(&self, key: Digest) -> Option<Partial> {
-        let (job, local) = (self.keeper(key)?, self.reuse.context.local.clone());
+        let (job, local) = (self.job_with(key)?, self.reuse.context.local.clone());
         let read = move || {
             let [packed] = decode_total(&local.totals.get(job, key)?)?.try_into().ok()?;
             let (dtype, packed): (DType, PackedPartial) = postcard::from_bytes(&packed).ok()?;

@@ -1,4 +1,4 @@
-//! Large jobs that read a striped output, of which only one voter in three has a copy.
+//! Large jobs that read a striped output, of which only one worker in three has a copy.
 
 use std::{
     sync::{
@@ -80,7 +80,7 @@ fn small_jobs_on_one_region_borrow_it_once() {
 
 /// Each cell goes to two keepers. The array is large enough for its cells to outweigh the calls.
 #[test]
-fn its_holders_relay_it_twice_and_no_more() {
+fn its_holders_send_it_twice_and_no_more() {
     for sharing in [Sharing::Always, Sharing::Never] {
         play(&cluster(sharing), async |client, _| {
             let (source, _) = striped_source(client).await;
@@ -90,9 +90,9 @@ fn its_holders_relay_it_twice_and_no_more() {
     }
 }
 
-/// One rebuilding of a node's share sends three quarters of a source. The rest goes to voters and substitutes.
+/// One rebuilding of a node's share sends three quarters of a source. The rest goes to workers and substitutes.
 #[test]
-fn a_stalled_holders_shards_are_rebuilt_once_for_all_their_voters() {
+fn a_stalled_holders_shards_are_rebuilt_once_for_all_their_workers() {
     for (sharing, expected) in [(Sharing::Always, 0.7..1.7), (Sharing::Never, 2.2..4.0)] {
         let cluster = cluster(sharing);
         play(&cluster, async |client, _| {

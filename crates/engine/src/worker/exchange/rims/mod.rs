@@ -1,7 +1,7 @@
 //! Halos that need no reading of their brick, since they lie on its stored [rim](Rim).
 //!
 //! Each replica cuts the rim from tiles that it has checked itself. All three store its hashes, and
-//! the one that is asked for the brick's halos, its *keeper*, stores the cells too. Before the keeper
+//! the one that is asked for the brick's halos, its *author*, stores the cells too. Before the author
 //! gives any out, the other two are its witnesses, as for any boundary. They answer from their hashes.
 //!
 //! All three keep the cells of a thin rim. A node that stores a brick then takes halos from its own
@@ -73,11 +73,11 @@ impl ArrayRims {
         Ok(rims.found(id, rims.usual_want(id.brick), None).await?.vote)
     }
 
-    /// A replica that lacks only the cells does not read its brick again for them, unless it is the keeper.
+    /// A replica that lacks only the cells does not read its brick again for them, unless it is the author.
     fn usual_want(&self, brick: BrickId) -> Want {
         let context = &self.exchange.context;
-        let is_keeper = context.routes.replicas(brick).first() == Some(context.local.me());
-        if is_keeper { Want::Cells } else { Want::Hashes }
+        let is_author = context.routes.replicas(brick).first() == Some(context.local.me());
+        if is_author { Want::Cells } else { Want::Hashes }
     }
 
     /// Some cells from this node's own copy of a thin rim, for its own use. None if it cannot give them.
@@ -180,7 +180,7 @@ impl ArrayRims {
         let (me, replicas) = (context.local.me(), context.routes.replicas(brick));
         match replicas.first() {
             _ if self.is_everywhere && replicas.contains(me) => RimPart::EachCopy,
-            Some(keeper) if keeper == me => RimPart::OnlyCopy,
+            Some(author) if author == me => RimPart::OnlyCopy,
             _ => RimPart::Hashes,
         }
     }

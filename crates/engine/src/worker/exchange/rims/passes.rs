@@ -78,7 +78,7 @@ impl<'a> RimPasses<'a> {
         reads.map(|read| cells * read.dtype.size() as u64).sum()
     }
 
-    /// Fetches the rims, and prepares the passes. None if a keeper has no use for its rim.
+    /// Fetches the rims, and prepares the passes. None if an author has no use for its rim.
     pub async fn launch(&self, inputs: &BrickInputs) -> Result<Option<Vec<Pass>>> {
         let passes = self.bands.iter().map(|(band, axis)| self.pass(inputs, band, *axis));
         Ok(try_join_all(Vec::from_iter(passes)).await?.into_iter().collect())

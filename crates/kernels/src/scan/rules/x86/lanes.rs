@@ -11,7 +11,7 @@ use crate::{
 
 /// An implementation is proof that the CPU has its instructions. Each pointer must have `count` cells
 /// after it, which is at most [`Self::count`], and no others are touched.
-pub(super) trait Lanes: Copy {
+pub(super) trait VectorLanes: Copy {
     type Totals: Pod;
     /// The lanes whose cells are missing.
     type Gaps: Copy;
@@ -56,7 +56,7 @@ fn halves(mask: __mmask16) -> [__mmask8; 2] {
 }
 
 /// A whole cache line of float32 at a time, since a sweep's rows evict each other's lines.
-impl Lanes for Avx512 {
+impl VectorLanes for Avx512 {
     type Totals = [__m512d; 2];
     type Gaps = __mmask16;
 
@@ -180,7 +180,7 @@ unsafe fn write<T: Float, V: Pod>(vector: V, to: *mut T, count: usize) {
     unsafe { to.copy_from_nonoverlapping((&raw const vector).cast(), count) };
 }
 
-impl Lanes for Avx2 {
+impl VectorLanes for Avx2 {
     type Totals = [__m256d; 2];
     /// As float32.
     type Gaps = __m256;

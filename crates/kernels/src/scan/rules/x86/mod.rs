@@ -7,7 +7,7 @@ use std::{cell::Cell, convert::identity, mem::MaybeUninit};
 
 use bytemuck::zeroed;
 
-use self::lanes::Lanes;
+use self::lanes::VectorLanes;
 use super::{Block, FloatSum};
 use crate::{
     float::Float,
@@ -104,7 +104,7 @@ struct Sweep<I, O> {
 impl<I: Float, O: Float> Sweep<I, O> {
     /// That many rows must be left. So must they for the other methods.
     #[inline(always)]
-    unsafe fn all(self, lanes: impl Lanes, rows: usize, chunks: usize) {
+    unsafe fn all(self, lanes: impl VectorLanes, rows: usize, chunks: usize) {
         // SAFETY: as the caller says.
         unsafe {
             match self.output {
@@ -115,7 +115,12 @@ impl<I: Float, O: Float> Sweep<I, O> {
     }
 
     #[inline(always)]
-    unsafe fn block<const WRITES: bool>(mut self, lanes: impl Lanes, rows: usize, chunks: usize) {
+    unsafe fn block<const WRITES: bool>(
+        mut self,
+        lanes: impl VectorLanes,
+        rows: usize,
+        chunks: usize,
+    ) {
         // SAFETY: as the caller says.
         unsafe {
             if chunks == 1 {
@@ -143,7 +148,7 @@ impl<I: Float, O: Float> Sweep<I, O> {
     #[inline(always)]
     unsafe fn rows<const CHUNKS: usize, const LEN: usize, const WRITES: bool>(
         &mut self,
-        lanes: impl Lanes,
+        lanes: impl VectorLanes,
         nth: Option<usize>,
     ) {
         let (count, rest) = (lanes.count(), self.width % lanes.count());
@@ -160,7 +165,7 @@ impl<I: Float, O: Float> Sweep<I, O> {
     }
 
     #[inline(always)]
-    unsafe fn columns<const CHUNKS: usize, const LEN: usize, const WRITES: bool, L: Lanes>(
+    unsafe fn columns<const CHUNKS: usize, const LEN: usize, const WRITES: bool, L: VectorLanes>(
         self,
         lanes: L,
         nth: Option<usize>,
@@ -234,7 +239,7 @@ impl<I: Float, O: Float> Sweep<I, O> {
 
 /// Scans two subtrees of `len` chunks each.
 #[inline(always)]
-fn pair<L: Lanes>(
+fn pair<L: VectorLanes>(
     lanes: L,
     scan: impl Fn(usize, L::Totals) -> L::Totals,
     len: usize,

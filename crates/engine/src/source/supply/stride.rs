@@ -19,7 +19,7 @@ pub struct Turns {
 }
 
 /// One shard's way through them.
-pub struct Pace {
+pub struct Stride {
     turns: Arc<Turns>,
     /// The size of its source.
     bytes: u64,
@@ -43,7 +43,7 @@ impl Turns {
     }
 }
 
-impl Pace {
+impl Stride {
     pub fn new(turns: &Arc<Turns>, bytes: u64) -> Self {
         Self { turns: turns.clone(), bytes, queue: Semaphore::new(1), progress: Mutex::default() }
     }
@@ -85,12 +85,12 @@ mod tests {
     async fn shards_of_different_sizes_end_together_and_waste_no_turn() {
         let (turns, start) = (Turns::new(3), Instant::now());
         let end_of = async |(stretches, bytes): (usize, usize)| {
-            let pace = Pace::new(&turns, (stretches * bytes) as u64);
+            let stride = Stride::new(&turns, (stretches * bytes) as u64);
             let moving = async || {
                 sleep(Duration::from_secs(1)).await;
                 Ok::<_, ()>(vec![vec![0; bytes].into()])
             };
-            stream::iter(0..stretches).map(|_| pace.in_turn(moving())).buffered(4).count().await;
+            stream::iter(0..stretches).map(|_| stride.in_turn(moving())).buffered(4).count().await;
             start.elapsed().as_secs()
         };
         let ends = join_all([(30, 100), (90, 20), (180, 50)].map(&end_of)).await;

@@ -6,7 +6,9 @@ use halocline_catalog::{Racks, Sites, Version, placement_key};
 use halocline_core::{Layout, Op, Peer, Placement, Program, Result, Schema, ensure, limits};
 
 use crate::{
-    coordinator::{Coordinator, arrays::with_all_voters, density::Density, patches::Patches, ring},
+    coordinator::{
+        Coordinator, arrays::with_three_workers, density::Density, patches::Patches, ring,
+    },
     local::{errand, user_number},
 };
 
@@ -28,7 +30,7 @@ impl Coordinator {
     /// Lays out and places the `output` of a program. The shards of an edit's `base` stay where they are.
     /// A job that may `reuse` goes where a failed try at it went, and so finds that one's bricks.
     /// The layout may be `given`.
-    pub(super) async fn place(
+    pub(super) async fn lay_out(
         &self,
         given: Option<Layout>,
         (user, output): (&str, &str),
@@ -58,7 +60,7 @@ impl Coordinator {
         let kept = match base.filter(|base| base.layout == layout) {
             Some(base) => match self.local.catalog.locate(base.cells, None).await? {
                 located if located.stripes.is_empty() => located.placement,
-                located => with_all_voters(&located.placement, &self.local.catalog),
+                located => with_three_workers(&located.placement, &self.local.catalog),
             },
             None => Placement::default(),
         };
@@ -105,7 +107,7 @@ impl Coordinator {
             let patches = suits_patches
                 .then(|| Patches::plan(array, bytes, (alive, copies), density.is_some()));
             let dealer = Dealer { nodes, shares, racks, copies, first, patches: patches.flatten() };
-            (layout, dealer.place(&kept, &tried.unwrap_or_default(), sizes))
+            (layout, dealer.fill_places(&kept, &tried.unwrap_or_default(), sizes))
         });
         Ok(dealing.await)
     }
@@ -153,7 +155,7 @@ struct Dealer {
 impl Dealer {
     /// Leaves the `kept` shards where they are, and the `tried` ones on those of their replicas that
     /// still take data. Every other place goes to the nodes with the least.
-    fn place(
+    fn fill_places(
         &self,
         kept: &Placement,
         tried: &Placement,
@@ -162,8 +164,9 @@ impl Dealer {
         let Self { nodes, shares, racks, copies, first, patches } = self;
         let mut loads = vec![0; nodes.len()];
         let mut load = |replicas: Vec<Peer>, size: u64| {
-            let place = |replica: &Peer| nodes.binary_search_by_key(&replica.id, |it| it.id).ok();
-            let group: Vec<_> = replicas.iter().take(*copies).filter_map(place).collect();
+            let index_of =
+                |replica: &Peer| nodes.binary_search_by_key(&replica.id, |it| it.id).ok();
+            let group: Vec<_> = replicas.iter().take(*copies).filter_map(index_of).collect();
             group.iter().for_each(|&node| loads[node] += size);
             group
         };

@@ -3,7 +3,7 @@
 //! | This node | Asks |
 //! |---|---|
 //! | Votes on a shard in a stripe | The shard's holder |
-//! | Has a copy, as the other voters have | The voter to which the stretch is dealt, or its own disk if that has time first |
+//! | Has a copy, as the other workers have | The worker to which the stretch is dealt, or its own disk if that has time first |
 //! | Has the only copy | Itself |
 //! | Has none | The lender to which it is dealt. If none is sound, a *proxy*, which rebuilds it |
 //!
@@ -23,7 +23,7 @@ use tokio::{
 use super::{Lockstep, Supply, link::Turn};
 use crate::{
     local::{Lag, Peers},
-    source::{Run, Source},
+    source::{Source, TileRun},
     timeouts,
     wire::{Errand, GetStretch, Need, StretchName},
 };
@@ -34,7 +34,7 @@ const PROXIES: usize = 12;
 const LATE: Duration = Duration::from_millis(300);
 
 #[derive(Clone)]
-pub struct Voters {
+pub struct Sharers {
     pub(in crate::source) supply: Arc<Supply>,
     nodes: Arc<[Peer]>,
     /// Whether none of them has a copy.
@@ -44,17 +44,17 @@ pub struct Voters {
 
 /// One stretch that a pass wants.
 pub(super) struct Wanted {
-    pub voters: Voters,
+    pub sharers: Sharers,
     pub source: Source,
     pub name: StretchName,
-    pub run: Run,
+    pub run: TileRun,
     /// Picks its supplier.
     pub turn: usize,
     /// This node's copy.
     pub own: Option<Arc<Extents>>,
 }
 
-impl Voters {
+impl Sharers {
     /// A brick's replicas.
     pub fn new(supply: &Arc<Supply>, nodes: Vec<Peer>) -> Self {
         Self { supply: supply.clone(), nodes: nodes.into(), all_lack: false, lockstep: None }
@@ -94,7 +94,7 @@ impl Voters {
 
     fn ids(&self) -> Vec<NodeId> {
         let replicas = || self.nodes.iter().map(|node| node.id).collect();
-        self.lockstep.as_ref().map_or_else(replicas, |it| it.voters.clone())
+        self.lockstep.as_ref().map_or_else(replicas, |it| it.sharers.clone())
     }
 
     fn is_sound(&self, node: &Peer, silence: Duration) -> bool {
@@ -108,17 +108,17 @@ impl Voters {
 }
 
 impl Source {
-    /// Whether the reading of this node's copy of a brick is shared with other voters.
+    /// Whether the reading of this node's copy of a brick is shared with other workers.
     pub(in crate::source) fn is_shared(&self, is_cold: bool) -> bool {
-        self.voters.as_ref().is_some_and(|it| it.must_share(self) || (is_cold && it.may_share()))
+        self.sharers.as_ref().is_some_and(|it| it.must_share(self) || (is_cold && it.may_share()))
     }
 }
 
 impl Wanted {
     /// Its stored tiles, unchecked. None if no supplier can give them in good time.
     pub async fn get(&self) -> Option<Vec<Bytes>> {
-        let Self { voters, source, own, .. } = self;
-        if let Some(lockstep) = &voters.lockstep
+        let Self { sharers, source, own, .. } = self;
+        if let Some(lockstep) = &sharers.lockstep
             && let Some(tiles) = self.ask_holder(lockstep).await
         {
             return Some(tiles);
@@ -127,10 +127,10 @@ impl Wanted {
             return None;
         }
         match own {
-            Some(own) if voters.must_share(source) => {
+            Some(own) if sharers.must_share(source) => {
                 let is_sound = !source.local.peers.is_slow(source.local.me().id);
                 match is_sound || source.rebuilder.is_none() {
-                    true => self.read(own, voters.ids(), ()).await,
+                    true => self.read(own, sharers.ids(), ()).await,
                     false => self.borrow().await,
                 }
             }
@@ -139,13 +139,13 @@ impl Wanted {
         }
     }
 
-    /// A request for it, which these `voters` will make too.
-    fn call(&self, voters: Vec<NodeId>) -> GetStretch {
+    /// A request for it, which these `sharers` will make too.
+    fn call(&self, sharers: Vec<NodeId>) -> GetStretch {
         GetStretch {
-            run: self.voters.supply.run,
+            run: self.sharers.supply.run,
             stretch: self.name.clone(),
             taker: self.source.local.me().id,
-            voters,
+            sharers,
             need: Need::Plain,
             is_awaited: self.source.account.priority().is_awaited(),
             errand: None,
@@ -158,39 +158,40 @@ impl Wanted {
     }
 
     fn in_turn_to(&self, peers: &Peers, mut nodes: Vec<Peer>) -> Vec<Peer> {
-        nodes.retain(|node| self.voters.is_sound_to(peers, node, timeouts::HEDGE_SILENCE));
+        nodes.retain(|node| self.sharers.is_sound_to(peers, node, timeouts::HEDGE_SILENCE));
         nodes.sort_by_key(|node| node.id);
         let first = self.turn % nodes.len().max(1);
         nodes.rotate_left(first);
         nodes
     }
 
-    /// Reads it for these `voters`. What is `held` is dropped once the read has been queued.
+    /// Reads it for these `sharers`. What is `held` is dropped once the read has been queued.
     async fn read(
         &self,
         own: &Extents,
-        voters: Vec<NodeId>,
+        sharers: Vec<NodeId>,
         held: impl Send,
     ) -> Option<Vec<Bytes>> {
-        let reading = self.voters.supply.read(&self.call(voters), own, None, &self.source.account);
+        let reading =
+            self.sharers.supply.read(&self.call(sharers), own, None, &self.source.account);
         drop(held);
         reading.ok()?.await.ok()
     }
 
     async fn ask_holder(&self, lockstep: &Lockstep) -> Option<Vec<Bytes>> {
         let (Source { local, account, .. }, holder) = (&self.source, &lockstep.holder);
-        let call = GetStretch { need: Need::InStep, ..self.call(self.voters.ids()) };
+        let call = GetStretch { need: Need::InStep, ..self.call(self.sharers.ids()) };
         if holder == local.me() {
-            return self.voters.supply.give(call, Some(lockstep), account).await.ok();
+            return self.sharers.supply.give(call, Some(lockstep), account).await.ok();
         }
-        while self.voters.has_sound_holder() {
+        while self.sharers.has_sound_holder() {
             let patience = 2 * timeouts::SLOW_READ;
             let asking = ask(&self.source, holder, call.clone(), timeouts::CALL_SILENCE, patience);
-            let pace = lockstep.pace();
+            let stride = lockstep.stride();
             let reply = tokio::select! {
                 biased;
                 () = local.peers.slowness(holder.id) => return None,
-                reply = pace.in_turn(asking) => reply,
+                reply = stride.in_turn(asking) => reply,
             };
             if !lockstep.note_reply(reply.is_ok()) {
                 return reply.ok();
@@ -200,12 +201,12 @@ impl Wanted {
         None
     }
 
-    /// Takes it from the voter to which it is dealt, unless this node's disk comes to it first.
+    /// Takes it from the worker to which it is dealt, unless this node's disk comes to it first.
     async fn share(&self, own: &Extents) -> Option<Vec<Bytes>> {
-        let (supply, local) = (&self.voters.supply, &self.source.local);
-        let dealt = self.in_turn(self.voters.nodes.to_vec()).into_iter().next();
+        let (supply, local) = (&self.sharers.supply, &self.source.local);
+        let dealt = self.in_turn(self.sharers.nodes.to_vec()).into_iter().next();
         let Some(supplier) = dealt.filter(|node| node != local.me()) else {
-            return self.read(own, self.voters.ids(), ()).await;
+            return self.read(own, self.sharers.ids(), ()).await;
         };
         if !supply.is_taking_useful() || local.stretches.has(&self.name) {
             return self.read(own, Vec::new(), ()).await;
@@ -217,17 +218,17 @@ impl Wanted {
     }
 
     /// Has a supplier read it, and only then waits for the link, whose turns thus never wait for a disk.
-    /// If this node's disk is to read it instead, the error has any place in the queue for that.
+    /// If this node's disk is to read it instead, the error has any position in the queue for that.
     async fn take(
         &self,
         supplier: Peer,
         disk: usize,
     ) -> Result<Vec<Bytes>, Option<MutexGuard<'_, ()>>> {
-        let (supply, source) = (&self.voters.supply, self.source.clone());
+        let (supply, source) = (&self.sharers.supply, self.source.clone());
         let spare_time = |until_idle| supply.spare_time(disk, until_idle, &self.source.account);
         let idleness = || sleep(LATE).then(|()| spare_time(true));
         let [notice, call] = [Need::Notice, Need::Sparing]
-            .map(|need| GetStretch { need, ..self.call(self.voters.ids()) });
+            .map(|need| GetStretch { need, ..self.call(self.sharers.ids()) });
         let (silence, patience) = (timeouts::HEDGE_SILENCE, timeouts::SLOW_READ);
         tokio::select! {
             biased;
@@ -256,32 +257,32 @@ impl Wanted {
 
     /// Asks each sound lender in turn, and then a proxy. If all are slow, it draws on all.
     async fn borrow(&self) -> Option<Vec<Bytes>> {
-        let Self { voters, source, run, .. } = self;
-        let (nodes, holders) = (&voters.supply.nodes, source.holders());
+        let Self { sharers, source, run, .. } = self;
+        let (nodes, replicas) = (&sharers.supply.nodes, source.replicas());
         // Replicas that have copies mostly read them for themselves.
-        let others = if voters.must_share(source) { voters.ids() } else { Vec::new() };
-        let (peers, mut lenders) = (&source.local.peers, self.in_turn(holders.clone()));
+        let others = if sharers.must_share(source) { sharers.ids() } else { Vec::new() };
+        let (peers, mut lenders) = (&source.local.peers, self.in_turn(replicas.clone()));
         if lenders.is_empty() && source.rebuilder.is_none() {
-            lenders = self.in_turn_to(&peers.patient(), holders.clone());
+            lenders = self.in_turn_to(&peers.patient(), replicas.clone());
         }
         if others.is_empty() {
             // Each lender then gives in proportion to its speed.
-            lenders.sort_by_cached_key(|lender| voters.supply.link.owed_by(lender.id));
+            lenders.sort_by_cached_key(|lender| sharers.supply.link.owed_by(lender.id));
         }
         for lender in lenders {
             match self.ask_in_turn(&lender, self.call(others.clone()), timeouts::SLOW_READ).await {
                 Ok(tiles) => return Some(tiles),
                 // Other stretches need not wait as long for a disk that has stalled.
-                Err(Miss::Late) if holders.len() > 1 => peers.note_lag(lender.id, Lag::Stalled),
+                Err(Miss::Late) if replicas.len() > 1 => peers.note_lag(lender.id, Lag::Stalled),
                 Err(_) => {}
             }
         }
         source.rebuilder.as_ref()?;
         // Rebuilding takes in a whole stripe's bytes, so it is dealt out among many nodes.
         let ring = nodes.iter().cycle().skip(source.shard.index as usize % nodes.len().max(1));
-        let proxies = ring.take(PROXIES.min(nodes.len())).filter(|node| !holders.contains(node));
+        let proxies = ring.take(PROXIES.min(nodes.len())).filter(|node| !replicas.contains(node));
         let proxy = self.in_turn(proxies.cloned().collect()).into_iter().next()?;
-        let errand = Some(Errand { holders, dtype: run.dtype, tiling: run.part.clone() });
+        let errand = Some(Errand { replicas, dtype: run.dtype, tiling: run.part.clone() });
         let call = GetStretch { errand, ..self.call(others) };
         self.ask_in_turn(&proxy, call, 2 * timeouts::SLOW_READ).await.ok()
     }
@@ -292,7 +293,7 @@ impl Wanted {
         call: GetStretch,
         patience: Duration,
     ) -> Result<Vec<Bytes>, Miss> {
-        let (supply, source) = (&self.voters.supply, &self.source);
+        let (supply, source) = (&self.sharers.supply, &self.source);
         if supplier == source.local.me() {
             return supply.give(call, None, &source.account).await.or(Err(Miss::Failed));
         }
@@ -301,7 +302,7 @@ impl Wanted {
             None => Some(supply.link.turn_for_lacking(supplier.id, self.run.most_bytes()).await),
             Some(_) => None,
         };
-        if !self.voters.is_sound_to(
+        if !self.sharers.is_sound_to(
             &source.local.peers.patient(),
             supplier,
             timeouts::HEDGE_SILENCE,

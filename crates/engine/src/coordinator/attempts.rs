@@ -11,7 +11,7 @@ use crate::{local::insist, timeouts, wire::RunId};
 /// The refusals of a commit that one coordinator takes without spending an attempt.
 const FREE_REFUSALS: u32 = 3;
 
-pub struct Budget {
+pub struct AttemptBudget {
     catalog: Catalog,
     job: JobId,
     fence: u64,
@@ -24,7 +24,7 @@ pub struct Budget {
     refusals: u32,
 }
 
-impl Budget {
+impl AttemptBudget {
     pub fn new(catalog: Catalog, &Job { id, fence, attempts, .. }: &Job) -> Self {
         let (due, pause) = (Instant::now(), timeouts::JOB_POLL);
         Self { catalog, job: id, fence, attempts, sent: attempts, due, pause, refusals: 0 }
