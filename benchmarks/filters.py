@@ -4,7 +4,7 @@
 
 The cluster must be on this machine, and gcm-filters installed. That library works on arrays in
 memory, one map on each thread. Halocline goes from stored cells to stored cells, and its CPU is
-that of all its voters. A line gives seconds and CPU seconds, three times over. Every filter's
+that of all its workers. A line gives seconds and CPU seconds, three times over. Every filter's
 answer is compared.
 """
 

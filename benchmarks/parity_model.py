@@ -81,7 +81,7 @@ def pairs(nodes: int) -> list[Group]:
 
 
 class Job:
-    """`taken` is the part of the other voters' reading that one replica does for them."""
+    """`taken` is the part of the other workers' reading that one replica does for them."""
 
     def __init__(self, hardware: Hardware, design: str, taken: float, seed: int) -> None:
         draw, count = random.Random(seed), hardware.nodes

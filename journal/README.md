@@ -2,8 +2,8 @@
 
 One file for each design decision: the problem, the options with their numbers, the choice, and the wrong guesses.
 Figures here belong to the commits that they name. The main ones are in [docs/performance.md](../docs/performance.md).
-Older entries also use older [words](../docs/internals/tour.md#words): *keeper* for replica, *group* for replica set, *stand-in* for substitute,
-*page* for manifest, *order* for assignment, and *rim* for boundary.
+Older entries also use older [words](../docs/internals/words.md): *keeper* for replica, *group* for replica set, *stand-in* for substitute,
+*page* for manifest, *order* for assignment, *rim* for boundary, and *voter* for worker. Their paths are those of their commits.
 The testers, reviewers and developers that entries name were all language models.
 
 The tag `first-version` is **d5ac753**, the first commit that was run through the whole job. Later speed is measured
@@ -171,5 +171,5 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Matrix products](matrix-products.md) | A kernel of our own with one order of additions, and blocks that reductions add up |
 | [Targets](targets.md) | Each target, and how far it is met |
 | [Old bugs, tried again](regressions.md) | One, about memory, had partly come back in 0.4.0, and is fixed |
-| [Bugs](bugs/README.md) | A table of those of 0.4.0, and one file for each: who found it, its cause, its fix and its test |
+| [Bugs](bugs/README.md) | A list of them all, and one file for each: who found it, its cause, its fix and its test |
 | [Peers](peers.md) | Dask, on one machine and on twelve |

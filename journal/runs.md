@@ -84,7 +84,7 @@ and write three uncompressed copies. Jobs write far less than that, so the floor
 | Written in three copies, of the input | 73% | 116% | 11% | 110% |
 
 The first job on a new array also fills the page cache, which is slow on these VMs: at fa6cc4f a cumsum took 2.8 and 3.6 s. A job that reuses
-every [brick](../docs/internals/tour.md#words) still reads and checks each of them, and gains little. A [rerun after an append](#archives) does not.
+every [brick](../docs/internals/words.md) still reads and checks each of them, and gains little. A [rerun after an append](#archives) does not.
 
 ## From 12 to 1,000 machines
 

@@ -2,21 +2,49 @@
 
 ## The bugs of 0.5.0
 
-| Number | File | Main cost, or what is left |
+These include the bugs that were both made and fixed on the way to 0.6.0.
+
+| Number | Bug | Main cost, or what is left |
 |---|---|---|
-| 100 | [emptied-machine-voted-twice](emptied-machine-voted-twice.md) | One more vote if a voter was lost before another started |
-| 101 | [draft-counted-lost-copies](draft-counted-lost-copies.md) |  |
-| 102 | [cloned-voter-split-the-catalog](cloned-voter-split-the-catalog.md) | A clone that keeps both its address and its machine's id |
-| 103 | [backup-was-open-to-local-users](backup-was-open-to-local-users.md) | Earlier backups keep their modes |
-| 104 to 109 | [lesser-faults-of-disks-and-waits](lesser-faults-of-disks-and-waits.md) | A full ZFS |
-| 190 | [relief-slowed-a-mean](relief-slowed-a-mean.md) | Where links are free, slow nodes cost a little more |
-| 220 | [many-dates-took-minutes](many-dates-took-minutes.md) |  |
-| 191 | [functions-gave-other-answers](functions-gave-other-answers.md) |  |
-| 200 | [other-means-hid-monthly-ones](200-other-means-hid-monthly-ones.md) | Groupings that begin alike |
-| 201 | [put-repeated-work-after-a-rechunk](201-put-repeated-work-after-a-rechunk.md) | Dask's `processes` scheduler |
-| 202 | [spared-work-went-with-the-next-job](202-spared-work-went-with-the-next-job.md) | One job's work beyond the quota |
-| 203 | [shifted-array-refused-a-dropped-file](203-shifted-array-refused-a-dropped-file.md) |  |
-| | [masked-was-nan](masked-was-nan.md) | Some uses of `masked` fail their line |
+| 100 | [An emptied machine voted twice](emptied-machine-voted-twice.md) | One more vote if a voter was lost before another started |
+| 101 | [A dataset committed on copies that were known to be lost](draft-counted-lost-copies.md) |  |
+| 102 | [One cloned voter split the catalog](cloned-voter-split-the-catalog.md) | A clone that keeps both its address and its machine's id |
+| 103 | [A backup to a folder could be read by every local user](backup-was-open-to-local-users.md) | Earlier backups keep their modes |
+| 104 to 109 | [Six lesser faults of disks, locks and waits](lesser-faults-of-disks-and-waits.md) | A full ZFS |
+| 110 | [A power cut after a move lost the copied folders](copied-folders-were-not-synced.md) |  |
+| 111 | [A disk that changed machines in mid-job carried a faulty vote](disk-moved-in-mid-job.md) |  |
+| 112 | [Two rebuilds waited for each other](rebuilds-waited-for-each-other.md) |  |
+| 113 | [Simulated callers held their senders' memory](simulated-callers-held-their-senders-memory.md) |  |
+| 114 | [Three faults that were read in the ledger, the supply and resuming](three-faults-read-in-the-new-mechanisms.md) |  |
+| 120 | [`xr.apply_ufunc` worked along the wrong axis](120-xarrays-functions-took-axes-by-position.md) |  |
+| 121 | [The file that made an array, or a link to an appended one, was appended again](121-files-were-appended-twice.md) |  |
+| 122 | [A job in place left the key and the record of dates on the wrong steps](122-guards-did-not-follow-a-job-in-place.md) |  |
+| 123 | [Regridded cells kept the grid mapping of their old grid](123-regridded-cells-kept-their-old-mapping.md) |  |
+| 124 | [Dates in float32 were compared by their mean after the 256th](124-late-float32-dates-were-compared-by-their-mean.md) |  |
+| 125 | [An undo after a restore by number mixed two writes](125-undo-after-a-numbered-restore-mixed-two-writes.md) |  |
+| 126 | [Hours that were converted to days still said `hours`](126-converted-hours-still-said-hours.md) | Hours that xarray has converted are still refused |
+| 127 | [The recipes took gaps for zeros, and left out the cells' widths](127-recipes-took-gaps-for-zeros.md) |  |
+| 128 | [The advice to "select afterwards" gave a wrong seam](128-advice-gave-a-wrong-seam.md) |  |
+| 129 | [The dashboard hid progress, queues and failed disks](129-dashboard-hid-progress-queues-and-disks.md) |  |
+| 130 | [`bytes_read` left out what other nodes read for a job](130-bytes-read-left-out-other-nodes.md) |  |
+| 140 | [A dead node's shards waited for the job's end](140-dead-nodes-shards-waited.md) |  |
+| 150 | [A leader that had just been replaced lost all its work](150-replaced-leader-lost-its-work.md) |  |
+| 151 | [Lags of a third of a second moved work between equal nodes](151-brief-lags-moved-work.md) |  |
+| 152 | [A deadly cell killed up to nine nodes](152-deadly-cell-spread.md) |  |
+| 153 | [Relief made a large mean slower than a cumsum](relief-slowed-a-mean.md) | Where links are free, slow nodes cost a little more |
+| 160 | [A sample of the land missed the summer](160-a-sample-missed-the-summer.md) |  |
+| 170 | [A vector's other component stayed on its own grid](other-component-stayed-on-its-grid.md) |  |
+| 171 | [An even window that was mirrored about a cell failed its job](even-window-mirrored-about-a-cell.md) |  |
+| 190 | [The translator shared what Python does not](translator-shared-what-python-does-not.md) |  |
+| 191 | [Functions gave other answers than Python's, without an error](functions-gave-other-answers.md) |  |
+| 192 | [NaN stood for NumPy's `masked`](masked-was-nan.md) | Some uses of `masked` fail their line |
+| 200 | [Another mean of the same array hid last night's monthly means](200-other-means-hid-monthly-ones.md) | Groupings that begin alike |
+| 201 | [`put` still repeated a rechunk's work if other steps followed it](201-put-repeated-work-after-a-rechunk.md) | Dask's `processes` scheduler |
+| 202 | [The work of a job that lacked room went when the next job ended](202-spared-work-went-with-the-next-job.md) | One job's work beyond the quota |
+| 203 | [A shifted array refused the file that it had dropped](203-shifted-array-refused-a-dropped-file.md) |  |
+| 220 | [Selecting many dates took minutes](many-dates-took-minutes.md) |  |
+| 221 | [`coarsen` forgot that its dimension had been cut](coarsen-forgot-a-cut.md) |  |
+| 230 | [The scrub missed rot in a brick's record of its shared tiles](230-scrub-missed-records-of-shared-tiles.md) |  |
 
 ## The bugs of 0.4.0
 
@@ -116,7 +144,7 @@ The rows' parts are deletion and rollback (1), votes and commits (2), placement 
 | The fourth tester of upkeep | Four of five are fixed | [refused-twin-split-the-catalog](refused-twin-split-the-catalog.md), [undo-after-a-backup-mixed-two-writes](undo-after-a-backup-mixed-two-writes.md), [backup-forgot-who-asked-for-a-ttl](backup-forgot-who-asked-for-a-ttl.md) | A dataset from 0.4.0 whose only dates are a variable must be imported again, as the changelog says. No code was tried |
 | The five testers of those fixes | Most are fixed | [hold-came-back-after-a-power-cut](hold-came-back-after-a-power-cut.md), and the files of the fixes that they tested | Converted hours need their units after a reduction, which stays since the fix ended wrong dates. An undo after a numbered restore can mix two writes |
 | Their leads on jobs in place and repeated files | Open, with a script each | | A regridded dataset's mapping, exchanged coordinates, reversed and shifted arrays, and a file that made its array or is named by a link. They were reproduced last, and no code was tried |
-| The analysts' bugs of 0.5.0, which include most of the two rows above | Fixed in 0.6.0 | [120-xarrays-functions-took-axes-by-position](120-xarrays-functions-took-axes-by-position.md), [121-files-were-appended-twice](121-files-were-appended-twice.md), [122-guards-did-not-follow-a-job-in-place](122-guards-did-not-follow-a-job-in-place.md), [123-regridded-cells-kept-their-old-mapping](123-regridded-cells-kept-their-old-mapping.md), [124-late-float32-dates-were-compared-by-their-mean](124-late-float32-dates-were-compared-by-their-mean.md), [125-undo-after-a-numbered-restore-mixed-two-writes](125-undo-after-a-numbered-restore-mixed-two-writes.md), [126-converted-hours-still-said-hours](126-converted-hours-still-said-hours.md), [127-recipes-took-gaps-for-zeros](127-recipes-took-gaps-for-zeros.md), [128-advice-gave-a-wrong-seam](128-advice-gave-a-wrong-seam.md), [129-dashboard-hid-progress-queues-and-disks](129-dashboard-hid-progress-queues-and-disks.md), [130-bytes-read-left-out-other-nodes](130-bytes-read-left-out-other-nodes.md) | A file that a `shift` dropped is still refused, and so are hours that xarray has converted |
+| The analysts' bugs of 0.5.0, which include most of the two rows above | Fixed in 0.6.0 | Numbers 120 to 130 above, and 203 | |
 
 ## The last checks
 
@@ -168,3 +196,181 @@ The same goes for the test of a drain's silent nodes, and for `an_import_that_la
 - A reader of `docs/guarantees.md` judged four more passages weaker than in 0.4.0. Fewer than three unsealed clones can split the catalog, with voters that they reach. A commit's nodes count as live if they were heard within 0.1 s of its last shard.
   Two more kinds of setback may cost a job no attempt. A resubmit is refused once its source has been purged, which may only say what was always so.
 - Jobs with large operands may take half of `--memory`, and not a quarter, so that a small one need not wait for another user's huge one.
+
+## Other bugs, from before 0.6.0
+
+| Number | Bug |
+|---|---|
+| 01 | [A selection took the cells of other times](01-selection-takes-other-cells.md) |
+| 02 | [Most halos, totals and imported cells were never checked](02-sampled-checks.md) |
+| 03 | [Nobody checked the total of a crop's last brick](03-last-total-of-a-crop.md) |
+| 04 | [One replica's word was committed beside two full disks](04-one-vote-commits.md) |
+| 05 | [One node's parsing reached attributes, history and coordinates](05-numbers-parsed-by-one-node.md) |
+| 06 | [A new version could begin with rotten copies](06-shared-tiles-unread.md) |
+| 07 | [A sound job failed once a brick had waited 508 s](07-long-wait-fails-a-job.md) |
+| 08 | [A value that changed after its check reached all three replicas](08-changed-after-its-check.md) |
+| 09 | [On packed data a miscalculating node was never named](09-packed-tiles-hide-a-faulty-node.md) |
+| 10 | [Two nodes that erred alike outvoted a sound one](10-two-nodes-err-alike.md) |
+| 11 | [A job of several stages took 135 s to fail on a lost source](11-late-stage-fails-slowly.md) |
+| 12 | [Finished work was not reused](12-lost-reuse.md) |
+| 13 | [Appends rewrote an array nine times, and copied a dead node's share thrice](13-appends-rewrite-and-copy.md) |
+| 14 | [Three kinds of valid work failed](14-valid-work-fails.md) |
+| 15 | [A node whose disk had gone counted as a copy for ever](15-dead-disk-counts-as-a-copy.md) |
+| 16 | [A node that nobody could call counted as a copy, and was given data](16-uncallable-node-counts-as-a-copy.md) |
+| 17 | [A leader that could not be called stopped the cluster, and retired every other node](17-uncallable-leader-stops-the-cluster.md) |
+| 18 | [Known damage was forgotten if an older version went at that moment](18-damage-is-forgotten.md) |
+| 19 | [A repair that kept failing on one node never went to another](19-repair-stays-on-a-failing-disk.md) |
+| 20 | [One stalled disk hung uploads, reads, exports and `verify`](20-stalled-disk-hangs-requests.md) |
+| 21 | [A voter with a full disk kept its seat, and counted as good](21-full-voter-keeps-its-seat.md) |
+| 22 | [Three ways in which repair never ended](22-repair-never-ends.md) |
+| 23 | [The scrub read indexes and manifests from the page cache](23-scrub-reads-the-page-cache.md) |
+| 24 | [The catalog's files were never scrubbed, and a voter without its snapshot never voted again](24-catalog-files-are-never-scrubbed.md) |
+| 25 | [`node remove` retired the holder of a last copy just after two deaths](25-last-copy-is-removed.md) |
+| 26 | [A folder's failed sync could be reported as a success when it was tried again](26-failed-sync-of-a-folder.md) |
+| 27 | [`status` said that a rack could be lost when it could not, and forgot dead nodes](27-status-claims-too-much.md) |
+| 28 | [Out of file descriptors, `verify` called a sound array lost](28-verify-without-descriptors.md) |
+| 29 | [A drain or a move never ended beside clients that kept writing, or an abandoned upload](29-drain-never-ends.md) |
+| 30 | [A move unshared bricks that had been reused under another name](30-move-unshares-reused-bricks.md) |
+| 31 | [A node that was not put back undid a restore](31-restore-is-undone.md) |
+| 32 | [Empty folders founded a second cluster](32-second-cluster-is-founded.md) |
+| 33 | [An earlier release replayed a later one's log](33-earlier-release-replays-later-log.md) |
+| 34 | [A copy of a cluster drove the original](34-copy-drives-the-original.md) |
+| 35 | [A node deleted an unrelated `catalog` folder](35-node-deletes-a-foreign-folder.md) |
+| 36 | [A restore resumed jobs, accepted old tokens and reused numbers](36-restore-reuses-numbers.md) |
+| 37 | [One node's setting ended everybody's versions](37-one-setting-ends-versions.md) |
+| 38 | [A voter that rounded wrongly kept another catalog](38-voters-drift-apart.md) |
+| 39 | [An abandoned recovery displaced a later one](39-abandoned-recovery-displaces.md) |
+| 40 | [A leap of the leader's clock expired arrays](40-clock-leap-expires-arrays.md) |
+| 41 | [An old client still committed its wrong answers](41-old-client-commits-wrong-plans.md) |
+| 42 | [`recover` said that every array had a copy](42-recover-counts-unfinished-copies.md) |
+| 43 | [Moved voters never elected a leader, and an interrupted recovery was a dead end](43-moved-voters-never-start.md) |
+| 44 | [An import by the nodes failed across an upgrade](44-import-across-an-upgrade.md) |
+| 45 | [A catalog of over 4 GiB could not be reopened](45-large-snapshot.md) |
+| 46 | [A panic stopped node after node](46-panics.md) |
+| 47 | [A reply of over 96 MiB aborted the voters in turn](47-large-replies.md) |
+| 48 | [A ttl, or an append across time, stopped three nodes](48-ttl-and-append.md) |
+| 49 | [A cycle of links in a NetCDF-4 file killed the cluster](49-link-cycle.md) |
+| 50 | [Full voters stopped the catalog for good](50-full-voters.md) |
+| 51 | [One user's nested attributes broke everybody's lists](51-nested-attributes.md) |
+| 52 | [An export wrote into a read-only location](52-link-into-read-only-location.md) |
+| 53 | [The catalog had no bound in bytes](53-catalog-bytes.md) |
+| 54 | [`--memory` was no bound](54-memory.md) |
+| 54 | [The headers of a series took memory without bound](54-series-headers.md) |
+| 55 | [A large job record was dropped however young it was](55-dropped-job-records.md) |
+| 56 | [A long pattern blocked every export](56-long-pattern.md) |
+| 56 | [One user could block all the others](56-one-user-blocks-all.md) |
+| 57 | [A crowd of readers deposed one leader after another](57-readers-deposed-leaders.md) |
+| 58 | [On slow links, a plan with 1 MB of weights deposed leaders or never ended](58-late-calls-were-sent-again.md) |
+| 59 | [A revoked token could outlive its revocation](59-revoked-token-outlived-its-lease.md) |
+| 60 | [Plain HTTP gives a token or a URL to whatever holds a stopped node's port](60-plain-http-and-a-stopped-nodes-port.md) |
+| 61 | [Kept stages escaped quotas, and outputs escaped the policy](61-quotas-ttls-names.md) |
+| 62 | [`put` read a netCDF4 variable on eight threads](62-threads-read-an-unsafe-source.md) |
+| 63 | [`put` masked real values, and lost nested masks](63-stale-fills-and-nested-masks.md) |
+| 64 | [A saved plan kept facts of the day on which it was saved](64-saved-plans-held-their-day.md) |
+| 65 | [Labelled cells were taken by position](65-labelled-cells-taken-by-position.md) |
+| 66 | [Cells were decoded twice, or not at all](66-cells-decoded-twice-or-never.md) |
+| 67 | [A committed write was reported as failed, and resuming appended twice](67-writes-reported-wrongly.md) |
+| 68 | [A day without labels replaced a dated archive](68-unlabelled-day-replaces-archive.md) |
+| 69 | [Results got wrong attributes, coordinates or dates](69-wrong-attributes-and-labels.md) |
+| 70 | [`integrate` overflowed, and a weighted sum of uint64 was rounded](70-integrals-and-weighted-sums-overflowed.md) |
+| 71 | [A request id with another body was answered with the first job](71-request-id-with-another-body.md) |
+| 72 | [A lost reply left a second token, and hid what was revoked](72-tokens-and-revocations-repeated.md) |
+| 73 | [Ctrl-C waited, `timeout` was cut short, and `import_files` gave up](73-waits-and-retries-in-the-client.md) |
+| 74 | [A damaged, partial or mixed backup restored](74-damaged-backup-restores.md) |
+| 75 | [An export said that it had finished, and nothing was there](75-export-wrote-nothing.md) |
+| 76 | [The guards on times missed an auxiliary time](76-auxiliary-times.md) |
+| 77 | [An import was not of one finished state of its files](77-not-one-state.md) |
+| 78 | [Unwritten records were read as 0](78-unwritten-records.md) |
+| 79 | [Coordinates were dropped silently](79-coordinates-dropped.md) |
+| 80 | [Damage that a file could show was missed](80-checksums-not-checked.md) |
+| 81 | [A cut listing was taken as whole, and two exports could mix](81-careless-buckets.md) |
+| 82 | [Large grids were compared only at their ends](82-grids-compared-at-their-ends.md) |
+| 83 | [A sound backup could not be used](83-backup-cannot-be-used.md) |
+| 84 | [One node without the storage stopped every long import](84-node-without-storage.md) |
+| 85 | [An export showed a missing date as the origin, and bounds that were not there](85-exports-mislead.md) |
+| 86 | [The client refused sound calls, or failed without a cause](86-sound-calls-refused-by-the-client.md) |
+| 86 | [Sound files were refused, or called damaged](86-sound-files-refused.md) |
+| 87 | [The README led with times whose answers were not checked](87-readme-led-with-unchecked-times.md) |
+| 88 | [The dashboard stayed green](88-dashboard-stayed-green.md) |
+| 89 | [Maps were mirrored or upside down, and samples passed for the field](89-maps-mirrored.md) |
+| 90 | [The dashboard made up stages, and listed the wrong arrays](90-dashboard-made-up-stages.md) |
+| 91 | [Fault tests that had been loosened](91-loosened-fault-tests.md) |
+| 92 | [Smaller untruths on the dashboard](92-dashboard-small-untruths.md) |
+| 93 | [The documents contradicted each other](93-documents-contradicted-each-other.md) |
+
+These have no number.
+
+- [An append changed the labels that were there](append-changed-old-labels.md)
+- [An append forgot the coordinates that the array lacked](append-forgot-coordinates.md)
+- [An append stored a label twice](append-repeated-a-label.md)
+- [An array with many retained appends fitted on no disk, so it was never drained](appended-array-fits-nowhere.md)
+- [Arithmetic joined coordinates in other units](arithmetic-across-units.md)
+- [An array without units took pascals and then hectopascals](array-without-units.md)
+- [A dataset's dates became integers under Dask](blocks-of-dates-had-different-types.md)
+- [A node that borrowed the source filled its disk, and waited for a stalled lender](borrowers-filled-disks-and-waited.md)
+- [A change of a file's permissions fails an import](chmod-fails-an-import.md)
+- [Clients took all of a voter's files](clients-took-a-voters-files.md)
+- [A constant beyond its source failed its job](constant-beyond-its-source.md)
+- [Ctrl-C just after `put` had committed did not say so](ctrl-c-after-a-commit.md)
+- [A file with a virtual dataset is called damaged](dataset-beside-a-virtual-one.md)
+- [A day such as `02/01/2020` could be appended twice](day-in-text-was-appended-twice.md)
+- [A chunk that was still a draft imported as missing](draft-of-a-chunk.md)
+- [A backup on spare machines used the live cluster's nodes](drill-used-the-live-nodes.md)
+- [A spool or a file of totals stays if its removal fails once](failed-removal-is-forgotten.md)
+- [`put` masked several files' cells by the first one's range](first-files-range-masked-the-rest.md)
+- [A long grouped reduction took memory without bound](grouped-reductions-were-unbounded.md)
+- [A coordinator that is half cut off never gave up](half-cut-coordinator-never-gives-up.md)
+- [Some half-written files look finished](half-written-file-looks-finished.md)
+- [An integer operand of over 64 bits became a float](huge-integer-became-a-float.md)
+- [An import dropped steps without a word](import-dropped-steps.md)
+- [An import or an export lost a coordinate](import-lost-a-coordinate.md)
+- [One stalled mount held up an import for hours](import-waits-on-a-stalled-mount.md)
+- [Attributes and coordinates from files escaped the limits](labels-from-files-escaped-the-limits.md)
+- [A label past 2^53 was rounded](large-integer-label-was-rounded.md)
+- [Units in Latin-1 were joined if they differed only beyond ASCII](latin1-units-became-alike.md)
+- [A node's list of shards could outgrow a message](list-of-shards-outgrew-a-message.md)
+- [An integral along a long axis was refused](long-integral-was-refused.md)
+- [A long scan without reuse made its totals again](long-scan-made-totals-again.md)
+- [`put` stored fills as data once a Dask scheduler was set](masked-dask-with-scheduler.md)
+- [An import put its missing times down to a valid range](missing-time-blamed-on-the-range.md)
+- [Missing dates and durations were imported as -9.2e18](missing-times-in-cells.md)
+- [No Zarr URL could be made while the catalog's disks were full](no-url-on-full-disks.md)
+- [An object that was listed with another time failed its import](object-listed-with-another-time.md)
+- [Old machines went on as the nodes that had moved from them](old-machines-ran-after-a-move.md)
+- [`recover` offered the older of two mixed backups](older-of-mixed-backups-was-offered.md)
+- [An open upload could pass its quota](open-uploads-passed-the-quota.md)
+- [Another level was joined, if one side had it along time](other-level-was-joined.md)
+- [A pattern left out a folder that one node had not mounted](pattern-missed-a-mount.md)
+- [A test of peak memory failed on a busy machine](peak-memory-test-depended-on-threads.md)
+- [The guide's `prune` freed nothing of removed arrays](prune-advice-kept-removed-arrays.md)
+- [`put` rounded nanoseconds](put-rounded-nanoseconds.md)
+- [A commit cited copies that had been lost while the job ran](receipts-outlived-copies.md)
+- [A recovery passed over the newest log if that was slow to open](recovery-took-an-older-log.md)
+- [A time was appended twice if it came with other labels, or in another form](reissued-day-was-appended-twice.md)
+- [A renamed NetCDF-3 attribute was ignored](renamed-attribute-was-ignored.md)
+- [Repair dropped an alarm that came while it was at work](repair-dropped-a-late-alarm.md)
+- [On slow disks, repair fell behind the clients](repair-fell-behind-the-writers.md)
+- [Repair waited for the stalled disk of a retired node](repair-waited-for-a-retired-disk.md)
+- [Parts that were sent again escaped the quota](resent-parts-escaped-the-quota.md)
+- [A restored array was on another grid, and a scalar could not be restored](restore-lost-its-grid.md)
+- [The first fix of the restore mishandled the nodes that it left out](restore-with-nodes-left-out.md)
+- [A saved plan kept values that the user had taken from the array's times](saved-plans-held-values-of-their-times.md)
+- [`drain --wait` called a machine drained that had come back with a new disk](serving-node-called-drained.md)
+- [A node that was set aside counted as a copy](set-aside-node-counted-as-a-copy.md)
+- [Labels that differ only by a sign were taken as the same](signs-lost-from-labels.md)
+- [The witness of an import read slow headers again and again](slow-headers-were-read-again-and-again.md)
+- [Clients' requests got sound nodes named as miscalculating](sound-nodes-were-named.md)
+- [Sound voters took the blame for others' links, and no leader was elected](sound-voters-blamed-for-others-links.md)
+- [Two users' stalled transfers blocked everybody's](stalled-transfers-blocked-others.md)
+- [The tests could hang for ever](tests-could-hang-for-ever.md)
+- [Indices from netCDF4 and a histogram of two datasets were refused](two-calls-were-refused-after-the-fixes-for-labels.md)
+- [Drains in two racks put all three copies in one](two-drains-crowded-a-rack.md)
+- [Two failing nodes used up a job's attempts](two-nodes-used-up-a-jobs-attempts.md)
+- [`put` stored the fill of an undecoded DataArray as data](undecoded-fill-was-stored.md)
+- [A job failed beside a faltering disk and a deaf node](unexplained-failure-beside-a-faltering-disk.md)
+- [Edge chunks that HDF5 had not filtered were misread](unfiltered-edge-chunks.md)
+- [An append to unordered labels took quadratic time](unordered-append-was-quadratic.md)
+- [A voter that only one node could not reach could be named as lost](voter-named-lost-while-it-answers.md)
+- [A voter whose log was deleted helped to elect a leader that lacked a commit](voter-without-its-log-voted.md)
+- [One of two waiters could take the other's new job for its own ended one](waiter-took-another-jobs-record.md)
+- [Writing to `to_xarray().values` was lost](writes-to-values-were-lost.md)

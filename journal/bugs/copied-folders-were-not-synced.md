@@ -1,4 +1,4 @@
-# A power cut after a move lost the copied folders
+# A power cut after a move lost the copied folders (110)
 
 **Found by** a tester of the rules for clones. Release 0.5.0 has it too.
 

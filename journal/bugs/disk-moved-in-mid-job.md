@@ -1,4 +1,4 @@
-# A disk that changed machines in mid-job carried a faulty vote
+# A disk that changed machines in mid-job carried a faulty vote (111)
 
 **Found by** a tester, and by reading the code for [restarts](../restarts.md).
 

@@ -1,4 +1,4 @@
-# An even window that was mirrored about a cell failed its job
+# An even window that was mirrored about a cell failed its job (171)
 
 **Seen** by the random tests of seams, in 3 of 60 seeds: `map_window` failed with an index out of range. No release had it.
 

@@ -1,4 +1,4 @@
-# Selecting many dates took minutes
+# Selecting many dates took minutes (220)
 
 **Found.** By a tester. On 753,888 hours, `sel` with 300,000 dates kept a core of each node busy for over five minutes.
 

@@ -1,4 +1,4 @@
-# NaN stood for NumPy's `masked`
+# NaN stood for NumPy's `masked` (192)
 
 **Seen.** In a user's function, a masked array with no cells left reduced to NaN. `if mean:`, `np.isnan(mean)` and `mean != 1` were then true, where NumPy's `masked` is false in all three. No release had it.
 

@@ -1,4 +1,4 @@
-# Two rebuilds waited for each other
+# Two rebuilds waited for each other (112)
 
 **Seen** in `every_pair_can_be_erased_right_after_a_commit_of_parity`: with two nodes erased, a client's read stood still for five minutes, in about one round in six. No release had it.
 

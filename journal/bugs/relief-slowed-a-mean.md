@@ -1,4 +1,4 @@
-# Relief made a large mean slower than a cumsum
+# Relief made a large mean slower than a cumsum (153)
 
 **Found.** On 300 machines, and traced on 90.
 

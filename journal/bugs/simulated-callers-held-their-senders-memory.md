@@ -1,4 +1,4 @@
-# Simulated callers held their senders' memory
+# Simulated callers held their senders' memory (113)
 
 **How it showed.** `a_holder_does_not_wait_for_a_dead_keeper` took 3 to 5 s against its limit of 2, in stalls of nearly half a second each. It passed or failed with unrelated changes, since they moved its random numbers.
 

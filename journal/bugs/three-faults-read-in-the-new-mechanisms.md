@@ -1,4 +1,4 @@
-# Three faults that were read in the ledger, the supply and resuming
+# Three faults that were read in the ledger, the supply and resuming (114)
 
 A reviewer who wrote none of it found these by reading. None was shown on real processes, and no such tester has tried the supply or the ledger yet.
 
