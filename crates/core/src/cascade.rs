@@ -2,8 +2,8 @@
 //!
 //! A brick of one needs nothing of other bricks. It gathers each input over its *frames*: boxes that do
 //! not overlap, and that together hold every cell on which it depends, where that cell really lies.
-//! Each layer is then computed over all the frames. Near their edges that gives nonsense, which never
-//! reaches the brick. So folds and faces need no more than periodic axes do.
+//! Each layer is then computed over whole lines of the frames. Near their edges that gives nonsense, which
+//! never reaches the brick. So folds and faces need no more than periodic axes do.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -23,6 +23,14 @@ pub struct Cascade {
     pub layers: Arc<[Layer]>,
     /// How far they look together, in ascending order of axes.
     pub reaches: Vec<Reach>,
+}
+
+/// What some cells of a cascade depend on.
+pub struct Needs {
+    /// Boxes that do not overlap, and that hold all of it.
+    pub frames: Vec<Region>,
+    /// For each layer, boxes that hold the cells which are wanted of it.
+    pub layers: Vec<Vec<Region>>,
 }
 
 impl Cascade {
@@ -57,23 +65,24 @@ impl Cascade {
         reads
     }
 
-    /// The frames of some cells.
-    pub fn frames(&self, domain: &Region, cells: &Region) -> Vec<Region> {
+    /// What some cells depend on.
+    pub fn needs(&self, domain: &Region, cells: &Region) -> Needs {
         let mut wanted = vec![Vec::new(); self.inputs + self.layers.len() - 1];
         wanted.push(vec![cells.clone()]);
         // A shift does not read the cells that it makes, which need their place all the same.
         let mut all = Vec::new();
-        for layer in self.layers.iter().rev() {
-            for cells in wanted.pop().expect("there is a list for each layer") {
+        for (nth, layer) in self.layers.iter().enumerate().rev() {
+            let (earlier, own) = wanted.split_at_mut(self.inputs + nth);
+            for cells in &own[0] {
                 let mut read = |cells: &Region| {
-                    layer.inputs.iter().for_each(|&input| include(&mut wanted[input], cells));
+                    layer.inputs.iter().for_each(|&input| include(&mut earlier[input], cells));
                     include(&mut all, cells);
                 };
                 match &layer.action {
-                    LayerAction::Map(_) => read(&cells),
+                    LayerAction::Map(_) => read(cells),
                     LayerAction::Stencil(stencil) => {
-                        stencil.window(domain, &cells).parts.iter().for_each(|it| read(&it.0));
-                        include(&mut all, &cells);
+                        stencil.window(domain, cells).parts.iter().for_each(|it| read(&it.0));
+                        include(&mut all, cells);
                     }
                 }
             }
@@ -85,7 +94,7 @@ impl Cascade {
             };
             frames.extend(frames.iter().fold(vec![cells], outside));
         }
-        frames
+        Needs { frames, layers: wanted.split_off(self.inputs) }
     }
 
     /// The axes on which a brick is computed one cell at a time, in *slices*.

@@ -54,7 +54,7 @@ mod weight;
 
 pub use blocks::{Blocks, Finer};
 pub use canvas::Canvas;
-pub use cascade::Cascade;
+pub use cascade::{Cascade, Needs};
 pub use counters::{Combine, Counter, Counters};
 pub use dtype::DType;
 pub use error::{Error, ErrorKind, Result, clip};

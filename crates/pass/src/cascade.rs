@@ -7,7 +7,7 @@ use std::{
 };
 
 use halocline_core::{
-    Action, Cascade, DType, Formula, Gather, Operator, Region, Result, Stored, copy_cells,
+    Action, Cascade, DType, Formula, Gather, Needs, Operator, Region, Result, Stored, copy_cells,
 };
 use halocline_kernels::CascadeKernel;
 
@@ -51,8 +51,8 @@ impl Slices {
         let inputs =
             Vec::from_iter(operator.inputs.iter().map(|&it| formula.operators[it].clone()));
         let types: Vec<DType> = inputs.iter().map(|it| it.dtype).collect();
-        let (frames, sliced) =
-            (cascade.frames(&operator.domain, cells), cascade.sliced_axes(cells));
+        let (Needs { frames, layers }, sliced) =
+            (cascade.needs(&operator.domain, cells), cascade.sliced_axes(cells));
         let in_slice = |frame| in_slice(frame, &sliced, &cells.start());
         let mut memory_bytes = cells.cells() * operator.dtype.size() as u64;
         let (mut fills, firsts) = (Vec::new(), Vec::from_iter(frames.iter().map(in_slice)));
@@ -64,11 +64,13 @@ impl Slices {
                 fills.push(Fill { input, frame, region, cells: varies.then(Buffer::default) });
             }
         }
+        let is_once = sliced.iter().all(|&axis| cells.len(axis) == 1);
         memory_bytes += firsts.iter().map(Region::cells).sum::<u64>()
-            * CascadeKernel::cell_bytes(cascade, &types);
+            * CascadeKernel::cell_bytes(cascade, &types, is_once);
+        let needs = Needs { frames: firsts, layers };
         let side = |axis| if sliced.contains(&axis) { cells.0[axis].clone() } else { 0..1 };
         Self {
-            kernel: Some(CascadeKernel::new(cascade, &types, &operator.domain, firsts)),
+            kernel: Some(CascadeKernel::new(cascade, &types, &operator.domain, needs, is_once)),
             slices: (0..cells.rank()).map(side).collect(),
             brick: Tile { region: cells.clone(), ..Tile::default() },
             inputs,

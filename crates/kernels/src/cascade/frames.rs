@@ -13,11 +13,11 @@ pub const WORKING_ROWS: usize = 3;
 
 pub struct Frames {
     domain: Region,
-    /// Each with its place in the row.
-    boxes: Vec<(Region, Range<usize>)>,
-    /// The parts of one window.
-    parts: Vec<Buffer>,
+    boxes: Vec<Band>,
 }
+
+/// Whole lines of one frame, and their place in the row.
+pub type Band = (Region, Range<usize>);
 
 /// What a shift does to a row.
 pub struct Moves {
@@ -42,7 +42,7 @@ impl Frames {
             (frame, start..end)
         };
         let boxes = frames.into_iter().map(placed).collect();
-        Self { domain: domain.clone(), boxes, parts: Vec::new() }
+        Self { domain: domain.clone(), boxes }
     }
 
     pub fn cells(&self) -> usize {
@@ -53,33 +53,44 @@ impl Frames {
         self.boxes[frame].1.clone()
     }
 
+    /// The least band of each frame that holds what it has of some boxes.
+    pub fn bands<'a>(&self, boxes: impl Iterator<Item = &'a Region> + Clone) -> Vec<Band> {
+        let band = |(frame, span): &Band| {
+            let axis = (0..frame.rank()).find(|&axis| frame.len(axis) > 1).unwrap_or(0);
+            let sides = boxes.clone().filter(|it| it.meets(frame)).map(|it| it.0[axis].clone());
+            let hull = sides.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))?;
+            let band = frame.intersect(&frame.with(axis, hull))?;
+            let start = span.start + frame.place(&band.start()) as usize;
+            let span = start..start + band.cells() as usize;
+            Some((band, span))
+        };
+        self.boxes.iter().filter_map(band).collect()
+    }
+
+    /// Gives `output` a stencil's result for one box. `parts` is room for those of its window.
     pub fn apply(
-        &mut self,
-        stencil: &Stencil,
+        &self,
+        (stencil, cells): (&Stencil, &Region),
         (dtype, row): (DType, &[u8]),
         output: &mut [u8],
-        scratch: &mut Scratch,
+        (parts, scratch): (&mut Vec<Buffer>, &mut Scratch),
     ) {
-        let Self { domain, boxes: frames, parts } = self;
-        for (frame, span) in &*frames {
-            let (window, size) = (stencil.window(domain, frame), dtype.size());
-            parts.resize_with(parts.len().max(window.parts.len()), Buffer::default);
-            let mut boxes = Vec::new();
-            for ((part, offset), room) in window.parts.iter().zip(&mut *parts) {
-                let cells = room.reset(part.cells() as usize * size);
-                cells.fill(0);
-                for (other, span) in &*frames {
-                    copy_cells((other, &row[bytes(span, size)]), (part, cells), size);
-                }
-                boxes.push((part.plus(offset), &*cells));
+        let (window, size) = (stencil.window(&self.domain, cells), dtype.size());
+        parts.resize_with(parts.len().max(window.parts.len()), Buffer::default);
+        let mut boxes = Vec::new();
+        for ((part, offset), room) in window.parts.iter().zip(&mut *parts) {
+            let cells = room.reset(part.cells() as usize * size);
+            cells.fill(0);
+            for (other, span) in &self.boxes {
+                copy_cells((other, &row[bytes(span, size)]), (part, cells), size);
             }
-            let output = &mut output[bytes(span, stencil.output(dtype).size())];
-            crate::stencil(stencil, dtype, &window, &boxes, output, scratch);
+            boxes.push((part.plus(offset), &*cells));
         }
+        crate::stencil(stencil, dtype, &window, &boxes, output, scratch);
     }
 
     /// Learns what a shift does by shifting the cells' numbers, which start at 1.
-    pub fn moves(&mut self, shift: &Stencil) -> Moves {
+    pub fn moves(&self, shift: &Stencil) -> Moves {
         let mut shift = shift.clone();
         let kind = match &mut shift.kind {
             StencilKind::Joined(joined) => &mut Arc::make_mut(joined).stencil.kind,
@@ -89,8 +100,16 @@ impl Frames {
         let fill = std::mem::take(fill);
         let numbers = Vec::from_iter((1..self.cells() as u32 + 1).map(f64::from));
         let mut moved = vec![0.0f64; numbers.len()];
-        let input = (DType::Float64, cast_slice(&numbers));
-        self.apply(&shift, input, cast_slice_mut(&mut moved), &mut Scratch::default());
+        let (mut parts, mut scratch) = Default::default();
+        for (frame, span) in &self.boxes {
+            let (input, output) = (cast_slice(&numbers), cast_slice_mut(&mut moved[span.clone()]));
+            self.apply(
+                (&shift, frame),
+                (DType::Float64, input),
+                output,
+                (&mut parts, &mut scratch),
+            );
+        }
         let follows = |&a: &f64, &b: &f64| b == if a == 0.0 { a } else { a + a.signum() };
         let mut end = 0;
         let run = |numbers: &[f64]| {

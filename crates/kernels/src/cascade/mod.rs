@@ -2,16 +2,17 @@
 //!
 //! The frames lie end to end in one row of cells. A *round* takes a strip of that row at a time through
 //! as many layers as it can, so those between stay in the cache. It ends before a stencil of its own cells.
+//! Later rounds need less of the margin, so each takes only the lines that it needs.
 
 mod frames;
 mod rounds;
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
-use halocline_core::{Cascade, DType, LayerAction, Region, StencilKind};
+use halocline_core::{Cascade, DType, LayerAction, Needs, Region};
 
 use self::{
-    frames::{Frames, Moves},
+    frames::{Band, Frames, Moves},
     rounds::{Place, Rounds},
 };
 use crate::{Scratch, buffer::Buffer};
@@ -26,25 +27,35 @@ pub struct CascadeKernel {
     cascade: Cascade,
     rounds: Rounds,
     frames: Frames,
+    /// What each round computes.
+    bands: Vec<Vec<Band>>,
     /// For each layer that is a stencil, the first that is equal. That one has the state of them all.
     firsts: Vec<usize>,
-    states: Vec<Option<State>>,
+    /// The state of each shift, once an input has been given, and of each other stencil.
+    moves: BTreeMap<usize, Moves>,
+    scratches: BTreeMap<usize, Scratch>,
+    parts: Vec<Buffer>,
     /// Whole rows, of which the first are the inputs', and strips.
     rows: Vec<Buffer>,
     strips: Vec<Buffer>,
-    /// The round that is under way, and its next cell.
-    next: (usize, usize),
-}
-
-enum State {
-    Shift(Moves),
-    Other(Box<Scratch>),
+    /// The round that is under way, its band, and the cells of that which are done.
+    next: (usize, usize, usize),
 }
 
 impl CascadeKernel {
-    /// For inputs of these types, and these frames in a domain.
-    pub fn new(cascade: &Cascade, inputs: &[DType], domain: &Region, frames: Vec<Region>) -> Self {
-        let rounds = Rounds::new(cascade, inputs);
+    /// For inputs of these types, and what a slice needs of a domain. If it `is_once`, it computes only
+    /// one slice, in less memory.
+    pub fn new(
+        cascade: &Cascade,
+        inputs: &[DType],
+        domain: &Region,
+        needs: Needs,
+        is_once: bool,
+    ) -> Self {
+        let (rounds, frames) =
+            (Rounds::new(cascade, inputs, is_once), Frames::new(domain, needs.frames));
+        let bands =
+            |round: &Range<usize>| frames.bands(needs.layers[round.clone()].iter().flatten());
         let (mut firsts, mut distinct) = (Vec::new(), Vec::<usize>::new());
         for (nth, layer) in cascade.layers.iter().enumerate() {
             let is_equal = |&&other: &&usize| cascade.layers[other].action == layer.action;
@@ -53,27 +64,55 @@ impl CascadeKernel {
         }
         Self {
             cascade: cascade.clone(),
-            frames: Frames::new(domain, frames),
-            states: firsts.iter().map(|_| None).collect(),
+            bands: rounds.layers.iter().map(bands).collect(),
+            frames,
+            moves: BTreeMap::new(),
+            scratches: BTreeMap::new(),
+            parts: Vec::new(),
             firsts,
             rows: rounds.row_sizes.iter().map(|_| Buffer::default()).collect(),
             strips: (0..rounds.strips).map(|_| Buffer::default()).collect(),
             rounds,
-            next: (0, 0),
+            next: (0, 0, 0),
         }
     }
 
     /// About the working memory that it takes for each cell of a slice's frames.
-    pub fn cell_bytes(cascade: &Cascade, inputs: &[DType]) -> u64 {
-        let rows: usize = Rounds::new(cascade, inputs).row_sizes.iter().sum();
-        (rows + frames::WORKING_ROWS * size_of::<f64>()) as u64
+    pub fn cell_bytes(cascade: &Cascade, inputs: &[DType], is_once: bool) -> u64 {
+        let rows: usize = Rounds::new(cascade, inputs, is_once).row_sizes.iter().sum();
+        let working = frames::WORKING_ROWS * size_of::<f64>();
+        match cascade.layers.iter().any(rounds::takes_whole_rows) {
+            true => (rows + working) as u64,
+            false => rows.max(working) as u64,
+        }
+    }
+
+    /// The cells that it computes for a slice, in all layers.
+    pub fn work(&self) -> usize {
+        let cells = |bands: &Vec<Band>| bands.iter().map(|it| it.1.len()).sum::<usize>();
+        self.rounds.layers.iter().zip(&self.bands).map(|(round, it)| round.len() * cells(it)).sum()
     }
 
     /// Where an input's cells in one frame go. They stay there until they are changed.
     pub fn input(&mut self, input: usize, frame: usize) -> &mut [u8] {
+        if self.moves.is_empty() {
+            self.learn_moves();
+        }
         let size = self.rounds.row_sizes[input];
         let row = self.rows[input].reset(self.frames.cells() * size);
         &mut row[bytes(&self.frames.span(frame), size)]
+    }
+
+    /// It does so before any row has memory, so that it needs no more than they will.
+    fn learn_moves(&mut self) {
+        for (nth, layer) in self.cascade.layers.iter().enumerate() {
+            if let LayerAction::Stencil(shift) = &layer.action
+                && self.firsts[nth] == nth
+                && !rounds::takes_whole_rows(layer)
+            {
+                self.moves.insert(nth, self.frames.moves(shift));
+            }
+        }
     }
 
     /// The last layer's cells in one frame.
@@ -88,23 +127,28 @@ impl CascadeKernel {
     pub fn advance(&mut self) -> bool {
         let mut work = 0;
         while work < WORK {
-            let (round, first) = self.next;
+            let (round, band, done) = self.next;
             let Some(layers) = self.rounds.layers.get(round).cloned() else {
-                self.next = (0, 0);
+                self.next = (0, 0, 0);
                 return true;
             };
+            let Some((_, span)) = self.bands[round].get(band) else {
+                self.next = (round + 1, 0, 0);
+                continue;
+            };
             let is_whole = rounds::takes_whole_rows(&self.cascade.layers[layers.start]);
-            let all = self.frames.cells();
-            let cells = first..if is_whole { all } else { all.min(first + STRIP) };
+            let first = span.start + done;
+            let cells = first..if is_whole { span.end } else { span.end.min(first + STRIP) };
             work += cells.len() * if is_whole { 8 } else { layers.len() };
-            self.next = if cells.end == all { (round + 1, 0) } else { (round, cells.end) };
+            let is_last = cells.end == span.end;
             layers.for_each(|layer| self.compute(layer, &cells));
+            self.next = if is_last { (round, band + 1, 0) } else { (round, band, done + STRIP) };
         }
         false
     }
 
     fn compute(&mut self, nth: usize, cells: &Range<usize>) {
-        let Self { cascade, rounds, frames, firsts, states, rows, strips, .. } = self;
+        let Self { cascade, rounds, frames, bands, firsts, moves, rows, strips, next, .. } = self;
         let (layer, (place, dtype)) = (&cascade.layers[nth], rounds.values[cascade.inputs + nth]);
         let mut own = std::mem::take(match place {
             Place::Row(row) => &mut rows[row],
@@ -129,15 +173,13 @@ impl CascadeKernel {
             }
             LayerAction::Stencil(stencil) => {
                 let row = input(layer.inputs[0], &(0..frames.cells()));
-                let state = states[firsts[nth]].get_or_insert_with(|| match stencil.plain().kind {
-                    StencilKind::Shift { .. } => State::Shift(frames.moves(stencil)),
-                    _ => State::Other(Box::default()),
-                });
-                match state {
-                    State::Shift(moves) => moves.apply(dtype, row, cells, output),
-                    State::Other(scratch) => {
+                match moves.get(&firsts[nth]) {
+                    Some(moves) => moves.apply(dtype, row, cells, output),
+                    None => {
                         let input = (rounds.values[layer.inputs[0]].1, row);
-                        frames.apply(stencil, input, output, scratch);
+                        let room =
+                            (&mut self.parts, self.scratches.entry(firsts[nth]).or_default());
+                        frames.apply((stencil, &bands[next.0][next.1].0), input, output, room);
                     }
                 }
             }

@@ -28,19 +28,18 @@ pub fn takes_whole_rows(layer: &Layer) -> bool {
 }
 
 impl Rounds {
-    pub fn new(cascade: &Cascade, inputs: &[DType]) -> Self {
+    /// If it `is_once`, no later slice needs the inputs, so layers take over their rows too.
+    pub fn new(cascade: &Cascade, inputs: &[DType], is_once: bool) -> Self {
         let mut all = Self {
             layers: cut(cascade),
             values: (0..).map(Place::Row).zip(inputs.iter().copied()).collect(),
             row_sizes: inputs.iter().map(|it| it.size()).collect(),
             strips: 0,
         };
-        let made = |layer: &Layer| {
-            Vec::from_iter(layer.inputs.iter().filter_map(|it| it.checked_sub(inputs.len())))
-        };
-        let mut last_reader = vec![usize::MAX; cascade.layers.len()];
+        let mut last_reader = vec![usize::MAX; inputs.len() + cascade.layers.len()];
         for (nth, layer) in cascade.layers.iter().enumerate() {
-            made(layer).into_iter().for_each(|it| last_reader[it] = nth);
+            let may_end = layer.inputs.iter().filter(|&&it| is_once || it >= inputs.len());
+            may_end.for_each(|&it| last_reader[it] = nth);
         }
         let (mut free_rows, mut free_strips) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for round in all.layers.clone() {
@@ -48,7 +47,7 @@ impl Rounds {
             let mut ended = Vec::new();
             for nth in round.clone() {
                 let (layer, size) = (&cascade.layers[nth], cascade.layers[nth].dtype.size());
-                let place = if round.contains(&last_reader[nth]) {
+                let place = if round.contains(&last_reader[inputs.len() + nth]) {
                     let strip = free_strips.pop().unwrap_or(all.strips);
                     all.strips = all.strips.max(strip + 1);
                     Place::Strip(strip)
@@ -59,10 +58,10 @@ impl Rounds {
                     }))
                 };
                 all.values.push((place, layer.dtype));
-                for earlier in made(layer) {
+                for &earlier in &layer.inputs {
                     if last_reader[earlier] == nth {
                         last_reader[earlier] = usize::MAX;
-                        match all.values[inputs.len() + earlier].0 {
+                        match all.values[earlier].0 {
                             Place::Row(row) => ended.push(row),
                             Place::Strip(strip) => free_strips.push(strip),
                         }

@@ -1,10 +1,11 @@
 //! Long chains of stencils, and rolls.
 
-use halocline_core::{Action, DType, Formula, Stored};
+use halocline_core::{Action, DType, Formula, Labels, Stored};
+use halocline_kernels::CascadeKernel;
 use halocline_planner::Source;
 use serde_json::{Value, json};
 
-use crate::{array, planned};
+use crate::{array, planned, stored};
 
 fn ocean() -> Vec<Source> {
     let (y, x) = (("y", 2400), ("x", 3600));
@@ -34,17 +35,17 @@ fn formulas(steps: Vec<Value>) -> Vec<Formula> {
     planned(&ocean(), &steps.into()).unwrap().formulas
 }
 
-/// The cells of all layers that are computed for each cell of a cascade's result, in a middle brick.
+/// The cells of all layers that are computed for each cell of a cascade's result.
 fn work(formula: &Formula) -> f64 {
     let (root, layout) = (formula.root(), formula.layout.as_ref().unwrap());
     let Action::Cascade(cascade) = &root.action else { panic!("{:?} is no cascade", root.action) };
-    let frames = |brick| {
-        let cells = layout.clip(brick, &root.wanted).unwrap();
-        cascade.frames(&root.domain, &cells).iter().map(|it| it.cells()).sum::<u64>()
+    let types = Vec::from_iter(root.inputs.iter().map(|&it| formula.operators[it].dtype));
+    let first = root.wanted.with(0, 0..1);
+    let work = |brick| {
+        let needs = cascade.needs(&root.domain, &layout.clip(brick, &first).unwrap());
+        CascadeKernel::new(cascade, &types, &root.domain, needs, false).work()
     };
-    let first = root.wanted.with(0, 0..layout.cuts[0].brick);
-    let cells: u64 = layout.bricks(&first).map(frames).sum();
-    (cells * cascade.layers.len() as u64) as f64 / first.cells() as f64
+    layout.bricks(&first).map(work).sum::<usize>() as f64 / first.cells() as f64
 }
 
 #[test]
@@ -53,12 +54,66 @@ fn fifty_turns_are_one_stage_that_computes_little_twice() {
     assert!(work(formula) < 2.0 * 500.0, "{}", work(formula));
 }
 
+/// The filter of gcm-filters, whose weights are made from five maps. A turn has 17 layers.
+fn chebyshev(turns: usize, [y, x]: [u64; 2], chunks: [u64; 3]) -> Vec<Formula> {
+    let (y, x, names) = (("y", y), ("x", x), ["u", "a", "b", "c", "d", "area"]);
+    let mut sources = names.map(|name| array(name, DType::Float64, &[y, x]));
+    let mut schema = array("u", DType::Float32, &[("time", 64), y, x]).schema;
+    schema.chunks = chunks.into();
+    sources[0] = stored("u", schema, Labels::default(), 64 << 20);
+    let mut steps = names.map(|name| json!({"op": "open", "source": name})).to_vec();
+    let mut then = |first: usize, step: Value| {
+        steps.extend((first + 1 < steps.len()).then(|| json!({"op": "recall", "step": first})));
+        steps.push(step);
+        steps.len() - 1
+    };
+    let with = |op: &str, step: usize| json!({"op": op, "other": {"step": step}});
+    let times = |by: f64| json!({"op": "multiply", "other": by});
+    let roll = |dim: &str, by: i64| json!({"op": "roll", "dim": dim, "by": by});
+    let weights = [("x", then(1, with("divide", 2))), ("y", then(3, with("divide", 4)))];
+    let (mut before, mut now, mut sum) = (0, 0, 0);
+    for _ in 0..turns {
+        let known = then(now, json!({"op": "fillna", "value": 0}));
+        let [east, north] = weights.map(|(dim, weight)| {
+            let steps = [roll(dim, -1), with("subtract", known), with("multiply", weight)];
+            let flux = steps.into_iter().fold(known, &mut then);
+            [roll(dim, 1), with("subtract", flux)].into_iter().fold(flux, &mut then)
+        });
+        let steps =
+            [with("add", north), with("divide", 5), with("subtract", now), with("add", before)];
+        (before, now) = (now, steps.into_iter().fold(east, &mut then));
+        sum = [times(0.5), with("add", sum)].into_iter().fold(now, &mut then);
+    }
+    planned(&sources, &steps.into()).unwrap().formulas
+}
+
+#[test]
+fn a_long_filter_with_many_weights_computes_a_cell_two_or_three_times() {
+    for (plane, chunks) in [([1080, 1440], [8, 256, 512]), ([2400, 3600], [1, 2400, 3600])] {
+        for (turns, most) in [(25, 1.3), (50, 1.6), (100, 2.2), (150, 2.8)] {
+            let work: f64 = chebyshev(turns, plane, chunks).iter().map(work).sum();
+            let times = work / (17 * turns) as f64;
+            assert!(times < most, "{turns} turns on {plane:?}: {times}");
+        }
+    }
+}
+
+#[test]
+fn a_chain_that_keeps_one_value_is_cut_sooner_than_one_that_keeps_two() {
+    assert_eq!(formulas(filter(130)).len(), 1);
+    let mut steps = filter(130);
+    steps.iter_mut().filter(|it| it["op"] == "subtract").for_each(|it| it["other"] = 1.into());
+    let formulas = formulas(steps);
+    let work: f64 = formulas.iter().map(work).sum();
+    assert!(formulas.len() > 1 && work < 1.5 * 1300.0, "{work} in {} stages", formulas.len());
+}
+
 #[test]
 fn further_turns_cost_no_more_than_in_proportion() {
     let formulas = formulas(filter(360));
     assert!(formulas.len() <= 9, "{} stages", formulas.len());
     let work: f64 = formulas.iter().map(work).sum();
-    assert!(work < 6.0 * 3600.0, "{work}");
+    assert!(work < 3.0 * 3600.0, "{work}");
 }
 
 #[test]

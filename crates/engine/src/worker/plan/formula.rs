@@ -102,7 +102,7 @@ impl FormulaPlan {
         let Operator { action, inputs, domain, .. } = self.operator(operator);
         let Action::Cascade(cascade) = action else { return Ok(Vec::new()) };
         let (frames, mut all) =
-            (cascade.frames(domain, &self.cells_made(operator, brick)?), Vec::new());
+            (cascade.needs(domain, &self.cells_made(operator, brick)?).frames, Vec::new());
         for &input in inputs {
             let Action::Gather(gather) = &self.operator(input).action else {
                 return Err(error!(Internal, "a cascade takes only gathers"));

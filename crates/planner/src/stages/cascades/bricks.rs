@@ -1,6 +1,8 @@
 //! Choosing a cascade's bricks. One is computed all at once, so memory bounds it. Within that it is wide
 //! in the plane, for its margin's sake, and about one stored tile thick.
 
+use std::collections::BTreeSet;
+
 use halocline_core::{Action, Cascade, Cut, Layout, Operator, Reach, Region};
 use halocline_kernels::CascadeKernel;
 
@@ -9,38 +11,21 @@ use crate::grids::shorter;
 /// The most that a brick holds: its inputs, its result, and the rows of one slice.
 /// With the tiles that arrive, that fits the least node. More would suit wide margins: see
 /// `journal/cascades.md`.
-const MOST_BYTES: f64 = (36 << 20) as f64;
-/// About the cells of a slice that this leaves room for.
-const SLICE_CELLS: f64 = 4e5;
+pub const MOST_BYTES: f64 = (36 << 20) as f64;
 /// In nanoseconds: one cell of one layer, and one byte that is fetched and decoded.
-const LAYER: f64 = 1.0;
+pub const LAYER: f64 = 1.0;
 const FETCH: f64 = 1.5;
+/// The same for each cell of a slice, to prepare the kernel for a brick.
+const PREPARE: f64 = 30.0;
 /// Bricks are cut further, until each shard has some, while that costs no more than this much again.
 const SPREADING: f64 = 0.15;
 /// A brick is not cut for that if it takes fewer nanoseconds.
 const LEAST_WORK: f64 = 2e7;
 
-/// The most cells that a margin should have on one axis. None if a slice can be the whole plane.
-pub fn widest_margin(reaches: &[Reach], domain: &Region) -> Option<u64> {
-    let mut lengths = Vec::from_iter(reaches.iter().map(|it| domain.len(it.axis)));
-    lengths.sort_unstable();
-    let mut cells = SLICE_CELLS;
-    for (nth, &len) in lengths.iter().enumerate() {
-        // A root in floats could differ between the nodes that check a plan.
-        let fits = |side: &u64| side.pow((lengths.len() - nth) as u32) as f64 <= cells;
-        let side = (1..=len).take_while(fits).last().unwrap_or(1);
-        if side < len {
-            return Some(side / 3);
-        }
-        cells /= len as f64;
-    }
-    None
-}
-
 /// The layout for a cascade that is to make an operator's wanted cells. They lay on the `old` one.
 pub fn choose(cascade: &Cascade, top: &Operator, inputs: &[Operator], old: &Layout) -> Layout {
     let types = Vec::from_iter(inputs.iter().map(|it| it.dtype));
-    let cell_bytes = CascadeKernel::cell_bytes(cascade, &types) as f64;
+    let cell_bytes = [false, true].map(|it| CascadeKernel::cell_bytes(cascade, &types, it) as f64);
     let work = Work { cascade, top, inputs, old, cell_bytes };
     let mut cuts = old.cuts.clone();
     for axis in cascade.plane() {
@@ -50,12 +35,9 @@ pub fn choose(cascade: &Cascade, top: &Operator, inputs: &[Operator], old: &Layo
     // The cluster may have been told to make small bricks.
     let is_cut = old.positions(&top.domain).cells() > 1;
     let most_cells = if is_cut { 4 * work.brick(&old.cuts).cells() } else { u64::MAX };
-    while work.weigh(&cuts).bytes > MOST_BYTES || work.brick(&cuts).cells() > most_cells {
-        let Some(smaller) = work.smaller(&cuts) else { break };
-        cuts = smaller;
-    }
+    let mut cuts = work.cheapest(cuts, most_cells);
     let (all, least) = (top.wanted.cells() as f64, work.weigh(&cuts).time);
-    while let Some(smaller) = work.smaller(&cuts) {
+    while let Some(smaller) = work.smaller(&cuts, 0..cuts.len()) {
         let (time, cells) = (work.weigh(&smaller).time, work.brick(&smaller).cells() as f64);
         let has_enough = all / cells > 2.0 * f64::from(old.shard_count());
         let is_small = has_enough || time * cells < LEAST_WORK;
@@ -80,8 +62,8 @@ struct Work<'a> {
     top: &'a Operator,
     inputs: &'a [Operator],
     old: &'a Layout,
-    /// For each cell of a slice.
-    cell_bytes: f64,
+    /// For each cell of a slice, in a brick of several and in a brick of one.
+    cell_bytes: [f64; 2],
 }
 
 struct Weight {
@@ -108,8 +90,13 @@ impl Work<'_> {
         }
         let cells = |region: &Region| region.shape().iter().map(|&it| it as f64).product::<f64>();
         let slice = cells(&frame) / sliced.iter().map(|&it| brick.len(it) as f64).product::<f64>();
-        let mut time = cells(&frame) * self.cascade.layers.len() as f64 * LAYER;
-        let mut bytes = slice * self.cell_bytes + cells(&brick) * self.top.dtype.size() as f64;
+        // On the slice's first axis, the layers need half of the margin on average.
+        let first = (0..frame.rank()).find(|axis| !sliced.contains(axis) && frame.len(*axis) > 1);
+        let share = first.map_or(1.0, |it| 0.5 + 0.5 * brick.len(it) as f64 / frame.len(it) as f64);
+        let mut time =
+            share * cells(&frame) * self.cascade.layers.len() as f64 * LAYER + slice * PREPARE;
+        let cell_bytes = self.cell_bytes[usize::from(sliced.iter().all(|&it| brick.len(it) == 1))];
+        let mut bytes = slice * cell_bytes + cells(&brick) * self.top.dtype.size() as f64;
         for Operator { action, dtype, .. } in self.inputs {
             let Action::Gather(gather) = action else { unreachable!("a cascade takes gathers") };
             let (own, size) = (cells(&gather.distinct(&frame, &sliced)), dtype.size() as f64);
@@ -124,17 +111,42 @@ impl Work<'_> {
         Weight { time: time / cells(&brick), bytes }
     }
 
-    /// These cuts with shorter bricks on the axis where that costs the least for the memory that it saves.
-    fn smaller(&self, cuts: &[Cut]) -> Option<Vec<Cut>> {
-        let (before, brick) = (self.weigh(cuts), self.brick(cuts));
-        let cut = |axis: usize| {
-            let mut cuts = cuts.to_vec();
-            cuts[axis] = Cut { tile: cuts[axis].tile, ..shorter(cuts[axis], brick.len(axis)) };
+    /// The cheapest of the largest bricks that fit, and that lie within these.
+    fn cheapest(&self, whole: Vec<Cut>, most_cells: u64) -> Vec<Cut> {
+        let (plane, rank) = (self.cascade.plane(), whole.len());
+        let (mut open, mut seen, mut fitting) = (vec![whole], BTreeSet::new(), Vec::new());
+        while let Some(cuts) = open.pop() {
+            let (brick, weight) = (self.brick(&cuts), self.weigh(&cuts));
+            if brick.cells() == 1 || (weight.bytes <= MOST_BYTES && brick.cells() <= most_cells) {
+                fitting.push((weight.time, cuts));
+                continue;
+            }
+            // Only the plane's axes are tried in every order.
+            let thinner = self.smaller(&cuts, (0..rank).filter(|axis| !plane.contains(axis)));
+            let narrower = plane.iter().filter_map(|&axis| self.shorter(&cuts, axis));
+            open.extend(narrower.chain(thinner).filter(|it| seen.insert(self.brick(it).shape())));
+        }
+        fitting.into_iter().min_by(|a, b| a.0.total_cmp(&b.0)).expect("one cell fits").1
+    }
+
+    /// These cuts with shorter bricks on one axis, if they can be.
+    fn shorter(&self, cuts: &[Cut], axis: usize) -> Option<Vec<Cut>> {
+        let (len, mut cuts) = (self.brick(cuts).len(axis), cuts.to_vec());
+        (len > 1).then(|| {
+            cuts[axis] = Cut { tile: cuts[axis].tile, ..shorter(cuts[axis], len) };
+            cuts
+        })
+    }
+
+    /// The same, on whichever of some axes that costs the least for the memory that it saves.
+    fn smaller(&self, cuts: &[Cut], axes: impl Iterator<Item = usize>) -> Option<Vec<Cut>> {
+        let before = self.weigh(cuts);
+        let price = |cuts: Vec<Cut>| {
             let after = self.weigh(&cuts);
             let saving = (1.0 - after.bytes / before.bytes).max(1e-6);
             ((after.time / before.time - 0.999) / saving, cuts)
         };
-        let all = (0..cuts.len()).filter(|&axis| brick.len(axis) > 1).map(cut);
+        let all = axes.filter_map(|axis| self.shorter(cuts, axis)).map(price);
         all.min_by(|a, b| a.0.total_cmp(&b.0)).map(|it| it.1)
     }
 }

@@ -4,6 +4,7 @@
 //! once, and computes a margin as wide as all its steps reach. `journal/cascades.md` has the figures.
 
 mod bricks;
+mod lengths;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +12,9 @@ use halocline_core::{
     Action, Cascade, DType, Function, Gather, Layer, LayerAction, Operator, Reach, Region, Stencil,
     StencilKind, Stored, Table,
 };
+use halocline_kernels::CascadeKernel;
 
+use self::lengths::{Lengths, furthest};
 use super::{cut, gathered, needed};
 use crate::graph::{Graph, Id, SHALLOW};
 
@@ -153,24 +156,34 @@ impl Chain {
             && self.leaves.iter().all(|&it| graph.operators[it].wanted.contains(&self.domain))
     }
 
-    /// If it reaches too far, the fewest members to store, none of which does.
+    /// The members to store first, if it is cheaper in parts.
     fn first_cut(&self, operators: &Operators) -> Option<Vec<Id>> {
-        let most = bricks::widest_margin(&self.reaches(), &self.domain)?.max(2 * LAYER_REACH);
-        let passes = |most: u64| {
-            let is_past = |it: &Member| it.reaches.iter().any(|it| it.before + it.after > most);
-            self.members.iter().position(is_past)
-        };
+        let (reaches, domain) = (&self.reaches(), &self.domain);
+        let kept = self.cut_within(operators, lengths::LEAST.max(furthest(reaches) / 2))?.len();
+        let types = Vec::from_iter(self.leaves.iter().map(|it| operators[it].dtype));
+        let cell_bytes = CascadeKernel::cell_bytes(&self.cascade(operators), &types, true);
+        let lengths = Lengths { reaches, domain, layers: self.members.len(), cell_bytes, kept };
+        self.cut_within(operators, lengths.first()?)
+    }
+
+    /// If it reaches further than this, the fewest members to store, none of which does.
+    fn cut_within(&self, operators: &Operators, most: u64) -> Option<Vec<Id>> {
+        let passes = |most: u64| self.members.iter().position(|it| furthest(&it.reaches) > most);
         let (end, start) = (passes(most)?, passes(most / 2)?);
         let mut last_reader = BTreeMap::new();
         for (place, member) in self.members.iter().enumerate() {
             last_reader.extend(operators[&member.id].inputs.iter().map(|&input| (input, place)));
         }
-        // Functions of the leaves are computed again.
-        let kept = |cut: usize| {
-            let below = self.members[..cut].iter().filter(|it| it.depth > 0);
-            Vec::from_iter(below.map(|it| it.id).filter(|id| last_reader[id] >= cut))
-        };
-        (start + 1..=end).rev().map(kept).min_by_key(Vec::len)
+        let (mut kept, mut fewest) = (Vec::new(), None::<Vec<Id>>);
+        for (place, member) in self.members[..end].iter().enumerate() {
+            // Functions of the leaves are computed again.
+            kept.extend((member.depth > 0).then_some(member.id));
+            kept.retain(|id| last_reader[id] > place);
+            if place >= start && fewest.as_ref().is_none_or(|it| kept.len() <= it.len()) {
+                fewest = Some(kept.clone());
+            }
+        }
+        fewest
     }
 
     fn cascade(&self, operators: &Operators) -> Cascade {
