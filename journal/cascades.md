@@ -20,7 +20,7 @@ Since a cell has one place among them, it is right whenever all that it reads is
 
 The kernel lays the frames end to end. It learns what each distinct shift does by shifting the cells' numbers once, with the ordinary kernel, so it knows nothing of seams. Weights are gathered once for all of a brick's planes.
 
-A chain whose margin would pass a third of a slice is cut where the fewest values are in use. Each of those is a cascade of its own, so that part is computed once for each.
+A long chain is cut where the fewest values are in use. Each of those is a cascade of its own, so that part is computed once for each.
 
 **A short roll is a periodic shift.** An earlier try did only that, and six rolls under a quantile became eight stages. A move now looks through one or two rolls, and takes their cells by its own lists as before. A longer chain is stored once, at its top.
 
@@ -48,12 +48,37 @@ Halocline had five nodes and three votes, and stored its result. The library wor
 
 **That was not linear.** A brick could hold 48 MiB, so wide margins outgrew it. I had also priced a layer at 0.3 ns, where it takes about 1, so bricks stayed thick to save fetching.
 In 080aeaed one could hold 128 MiB. With one copy and a development build on a busy machine, 25, 50 and 100 turns then took 9.7, 20.9 and 46.8 CPU seconds, where they had taken 9.6, 21.3 and 81.3. Those are single runs.
-That was taken back. A node with less memory than a brick refuses it, and a tester found that even 48 MiB, with its arriving tiles, did not fit a node of 64. A brick now holds 36 MiB, which has not been timed.
-**To be linear at 100 turns, the planner must know the nodes' memory,** and its witnesses must be told the same.
+That was taken back. A node with less memory than a brick refuses it, and a tester found that even 48 MiB, with its arriving tiles, did not fit a node of 64. A brick now holds 36 MiB.
+
+## Nearer to linear
+
+The cause was the margin. At 100 turns the bricks were 128 by 256 cells, and their frames over four times that.
+
+**Cutting the filter into short stages does not help.** It has three values in use at any cut, so the part below is computed three times. Two halves of 50 turns would cost four times what one does, which is what 100 cost already. These changes did help:
+
+- **A round computes only the lines that later ones need,** which on average is half of the margin on one axis. On the last axis the runs would be a few hundred cells, and so too short to pay for their calls.
+- **A brick of one slice gives its inputs' rows to its layers.** The filter reads seven maps only to make two. Shifts are also learnt before the rows have memory. Such a brick can be about twice as wide.
+- **The search for bricks tries the plane's axes in every order.** The greedy one halved the wrong axis first, and ended at 128 by 512 where 256 by 512 fitted. That was 2.6 times the least work, against 2.1.
+- **A chain is cut where a model says that it costs least** (`cascades/lengths.rs`), and no longer at a third of a slice. One that keeps a single value is cut sooner, and the filter later, with its longest part last.
+
+These are CPU seconds on the same eight maps, with one copy and development builds. They are single runs on a busy machine, and the old build ran twice. The bits were the same.
+
+| Turns | 25 | 50 | 100 | 150 | 200 |
+|---|---|---|---|---|---|
+| The filter, before | 12.1, 10.2 | 32.6, 32.1 | 157, 147 | 467 | |
+| The filter, now | 10.9 | 25.0 | 62.6 | 151 | |
+| A diffusion with one value, before | 5.3, 3.7 | | 35.3, 24.9 | | 74.3, 44.5 |
+| The same, now | 4.5 | | 20.2 | | 36.7 |
+
+The diffusion is now linear. A turn of the filter costs 1.4 times as much at 100 turns as at 25, where it cost 3.4 times, and at 150 it costs 2.3 times.
+The planner's own count of cells agrees: a like filter computes each 1.2, 1.5, 2.1 and 2.6 times. Random chains, with folds, faces and three axes, had the bits of the old build in all 138 that ran.
+
+`smooth` with 50 passes is no cascade, and gains nothing. Its cost is [its kernel's](wide-halos.md#what-it-gains).
 
 ## What is left
 
 - **The kernel waits for memory.** A turn of the filter reads nine rows of a slice and writes five, and each has about 2.5 MB. Taking a band of rows through several turns would keep them in the cache.
-- Every layer is computed over all the frames, though the later ones need less. With 50 turns on a tenth of a degree, the frames have under twice the bricks' cells. With 360 turns and their cuts, the work is under 6 times the least. So a turn's cost is bounded, but not constant.
+- **A stage has one output.** With several, a cut would cost no second computing, and any filter would be linear.
+- **The planner takes a brick's frames for one box.** Across a fold or faces they can be larger, and tiles that two frames share are held meanwhile. Of 60 random chains on large grids, two needed 68 and 74 MiB, and were refused with `--memory 64MiB`. The old build also had such refusals.
 - `map_window` in a loop is linear, but has a stage for each turn, and joins its arrays in each. Fifty turns took 13 times the CPU of the same turns written with `roll`.
 - A brick has one key, so a changed cell has all of each brick within reach made again. Random rolls and stencils with parity, and lost shards under a cascade, have no test of their own.

@@ -25,8 +25,18 @@ One Python process makes all the requests, which is probably most of the time th
 | Parity | 170, 160, 271 | 597, 582, 2,027 | 213, 404, 728 |
 | Copies | 212, 531, 335 | 652, 986, 696 | 613, 1,284, 1,025 |
 
-**The new build's figure is not known.** Two runs of its development build gave medians of 2.4 and 6.3 s with parity, at a load of about 170, and one between them gave no result, for a reason that was not recorded. Just before the first, 7232c914 gave 0.73 s.
-These jobs are far too small for the change of size below to touch them, but this must be timed again on a quiet machine.
+**A later build seemed to have regressed, and had not.** Its development build gave medians of 2.4 and 6.3 s at a load of about 170, where 7232c914 had just given 0.73.
+On shared cores at a load of up to 100, 7232c914 then gave 0.2 and 8.2 s, and c0a830c6 gave 1.5 and 3.2 with parity, and 2.6 and 4.7 with copies. In both pairs it read less than half, and sent less than a fifth, of what 7232c914 did.
+These are release builds on cores of their own, in turn, with three seeds for each kind of source.
+
+| | | Median, ms | p95, ms | MB read | MB sent |
+|---|---|---|---|---|---|
+| Parity | 7232c914 | 1,449, 292, 1,936 | 2,907, 1,259, 4,059 | 949, 1,049, 958 | 650, 716, 660 |
+| | c0a830c6 | 142, 119, 142 | 372, 314, 353 | 340, 367, 333 | 31, 26, 21 |
+| Copies | 7232c914 | 164, 119, 240 | 535, 243, 700 | 634, 679, 689 | 7 |
+| | c0a830c6 | 189, 111, 208 | 536, 393, 439 | The same | 7 |
+
+So parity takes 0.75 of the time of copies, where the target was 1.5. It sends less than a tenth of what it reads, which leaves no room for rebuilding.
 
 Parity wins in the table only because its borrowers have a cache, and the rig's replicas have none. The supply cannot take that cache's place: it shares within one job, and the holder would send each job's tiles twice.
 
