@@ -45,6 +45,7 @@ These include the bugs that were both made and fixed on the way to 0.6.0.
 | 220 | [Selecting many dates took minutes](many-dates-took-minutes.md) |  |
 | 221 | [`coarsen` forgot that its dimension had been cut](coarsen-forgot-a-cut.md) |  |
 | 230 | [The scrub missed rot in a brick's record of its shared tiles](230-scrub-missed-records-of-shared-tiles.md) |  |
+| 255 | [A chain that repeated a stencil across faces in two types could fail](255-cascade-shared-a-stencils-memory-between-types.md) |  |
 
 ## The bugs of 0.4.0
 

@@ -169,3 +169,17 @@ def test_a_filter_with_weights_by_cell(client, shape, steps):
     given = {"p": RNG.random(steps + 1).tolist(), "s_max": 12}
     filtered = example(FILTER, **stored, **given)["filtered"]
     np.testing.assert_array_equal(filtered.compute(), filter_by_hand(sst, **maps, **given))
+
+
+def test_a_chain_that_repeats_a_stencil_across_faces_in_two_types(client):
+    seams = halocline.Seams.faces({"face": CUBE}, y={"center": "y"}, x={"center": "x"})
+    cells = RNG.random((6, 31, 31), "float32")
+    chain = apart = client.put(fresh(), xr.DataArray(cells, dims=["face", "y", "x"]))
+    for dtype in 3 * ["float32"] + 5 * ["float64"]:
+        chain, apart = (
+            2 * it.astype(dtype).smooth(["y", "x"], passes=2, seams=seams) for it in (chain, apart)
+        )
+        apart = apart.submit(fresh()).result()
+    for faces, y, x in [(3, 8, 3), (3, 5, 17), (1, 3, 15), (2, 10, 14)]:
+        box = {"face": slice(faces), "y": slice(y, y + 6), "x": slice(x, x + 12)}
+        np.testing.assert_array_equal(chain.isel(box).compute(), apart.isel(box).read())

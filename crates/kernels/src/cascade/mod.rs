@@ -31,9 +31,9 @@ pub struct CascadeKernel {
     bands: Vec<Vec<Band>>,
     /// For each layer that is a stencil, the first that is equal. That one has the state of them all.
     firsts: Vec<usize>,
-    /// The state of each shift, once an input has been given, and of each other stencil.
+    /// The state of each shift, once an input has been given, and of each other stencil for each type.
     moves: BTreeMap<usize, Moves>,
-    scratches: BTreeMap<usize, Scratch>,
+    scratches: BTreeMap<(usize, u8), Scratch>,
     parts: Vec<Buffer>,
     /// Whole rows, of which the first are the inputs', and strips.
     rows: Vec<Buffer>,
@@ -177,8 +177,10 @@ impl CascadeKernel {
                     Some(moves) => moves.apply(dtype, row, cells, output),
                     None => {
                         let input = (rounds.values[layer.inputs[0]].1, row);
-                        let room =
-                            (&mut self.parts, self.scratches.entry(firsts[nth]).or_default());
+                        let room = (
+                            &mut self.parts,
+                            self.scratches.entry((firsts[nth], input.0 as u8)).or_default(),
+                        );
                         frames.apply((stencil, &bands[next.0][next.1].0), input, output, room);
                     }
                 }
