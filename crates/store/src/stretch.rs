@@ -54,9 +54,9 @@ impl Extents {
         is_worth_preloading(self.of(numbers), self.size, priority)
     }
 
-    /// Starts to load all of its own file into the page cache, unless it bypasses that.
-    pub fn preload(&self) {
-        self.files[0].preload();
+    /// Starts to load all of its own file into the page cache, unless it bypasses that. It says which.
+    pub fn preload(&self) -> bool {
+        self.files[0].preload()
     }
 
     fn of(&self, numbers: &[u64]) -> impl Iterator<Item = &Extent> {

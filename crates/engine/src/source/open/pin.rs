@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, future::poll_fn, sync::Arc};
 
 use halocline_core::{Counter, Region};
-use halocline_store::{Contents, Entry};
+use halocline_store::{Brick, Contents, Entry};
 
 use super::{OpenBrick, Source};
 use crate::source::{Pinned, supply::Window};
@@ -33,10 +33,23 @@ impl OpenBrick {
         tiling.touching(cells).points().map(bytes).sum()
     }
 
+    /// The numbers of some cells' tiles, in the order of a scan along time.
+    fn numbers(&self, cells: &Region, time_axis: usize) -> Vec<u64> {
+        let positions = self.contents.tiling.touching(cells).points_along(time_axis);
+        positions.map(|it| self.contents.number(&it) as u64).collect()
+    }
+
+    /// Starts to load some cells into the page cache, if they will be read through that, and says
+    /// whether it has. They then need no pin, which would copy them to fresh pages.
+    pub fn preload(&self, cells: &Region, time_axis: usize) -> bool {
+        let (numbers, priority) = (self.numbers(cells, time_axis), self.source.account.priority());
+        let own = self.own.as_ref().filter(|_| self.is_read_alone()).map(Brick::extents);
+        own.is_some_and(|own| own.is_worth_preloading(&numbers, priority) && own.preload())
+    }
+
     /// Gets the stored tiles of some cells, in the order of a scan along time.
     pub async fn load_cells(self, cells: &Region, time_axis: usize) -> Arc<Pinned> {
-        let positions = self.contents.tiling.touching(cells).points_along(time_axis);
-        let numbers = positions.map(|it| self.contents.number(&it) as u64).collect();
+        let numbers = self.numbers(cells, time_axis);
         self.load(numbers).await
     }
 

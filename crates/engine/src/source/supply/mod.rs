@@ -244,7 +244,7 @@ impl Supply {
     fn preload_if_fast(&self) {
         if self.is_disk_fast() {
             let unread = std::mem::take(&mut self.open.lock().unread);
-            unread.iter().filter_map(Weak::upgrade).for_each(|it| it.preload());
+            unread.iter().filter_map(Weak::upgrade).for_each(|it| _ = it.preload());
         }
     }
 

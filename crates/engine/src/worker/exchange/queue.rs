@@ -9,7 +9,8 @@
 //! brick that is being read, or an output that has all its inputs. Neither waits for a summary, so
 //! no wait closes a circle. A node without work lets one summary *overtake*, and read for itself.
 //!
-//! A source that is in the page cache gains nothing by this, so its bricks do not queue.
+//! A source that is in the page cache gains nothing by this, so its bricks do not queue. One that is
+//! on its way there is pinned only if its reading is shared.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -38,6 +39,10 @@ pub const SETTLING: Duration = Duration::from_millis(2);
 
 /// Fewer would leave nodes waiting for seeds, and more would keep seeds in the memo for longer.
 const COLUMNS_A_NODE: u64 = 4;
+
+/// The head has at most this many bytes of cells, or two bricks for each core. A longer one reads no
+/// less, and the fresh pages for its tiles cost more CPU than the scan (journal/large-servers.md).
+const HEAD_BYTES: u64 = 1 << 30;
 
 /// A brick's position in the queue. Lower ones go first.
 pub type Rank = (u64, BrickId);
@@ -124,7 +129,9 @@ impl BrickQueue {
         let brick_bytes = root.wanted.cells() / bricks * root.dtype.size() as u64;
         let own =
             bricks * u64::from(local.catalog.copies()) / context.routes.nodes().len().max(1) as u64;
-        let head = (2 * local.memory.kept_tiles.bytes() / brick_bytes).max(cores as u64 + 4);
+        let longest = (HEAD_BYTES / brick_bytes).max(2 * cores as u64 + 4);
+        let head =
+            (2 * local.memory.kept_tiles.bytes() / brick_bytes).clamp(cores as u64 + 4, longest);
         let may_share =
             local.settings.sharing.covers(context.resources.output_account().priority());
         (!scans.is_empty() && (may_share || own >= 2 * head)).then(|| Self {
@@ -225,7 +232,9 @@ impl BrickQueue {
         let opening = self.mark(rank, |it| &mut it.working);
         let reads = self.open(brick).await.ok()?;
         drop(opening);
-        if !is_summarised && reads.iter().all(|(source, _)| source.is_read_alone()) {
+        let is_read_once =
+            |reads: &[Read]| !is_summarised && reads.iter().all(|(it, _)| it.is_read_alone());
+        if is_read_once(&reads) {
             return None;
         }
         let bytes = reads.iter().map(|(source, cells)| source.stored_bytes(cells)).sum();
@@ -233,12 +242,16 @@ impl BrickQueue {
         let _working = self.mark(rank, |it| &mut it.working);
         let _turn = self.loads.acquire().await;
         drop(roomless);
-        if self.is_reading_cheap() && reads.iter().all(|(source, _)| source.own().is_some()) {
+        // The disks may have proved fast meanwhile, which ends the sharing.
+        let is_cheap = self.is_reading_cheap() && reads.iter().all(|(it, _)| it.own().is_some());
+        if is_cheap || is_read_once(&reads) {
             return None;
         }
-        let mut loaded = Vec::new();
+        let (time_axis, mut loaded) = (self.plan.time_axis(), Vec::new());
         for (source, cells) in reads {
-            loaded.push(source.pin(&cells, self.plan.time_axis()).await);
+            if !source.preload(&cells, time_axis) {
+                loaded.push(source.pin(&cells, time_axis).await);
+            }
         }
         Some((loaded, room))
     }
