@@ -79,6 +79,6 @@ The planner's own count of cells agrees: a like filter computes each 1.2, 1.5, 2
 
 - **The kernel waits for memory.** A turn of the filter reads nine rows of a slice and writes five, and each has about 2.5 MB. Taking a band of rows through several turns would keep them in the cache.
 - **A stage has one output.** With several, a cut would cost no second computing, and any filter would be linear.
-- **The planner takes a brick's frames for one box.** Across a fold or faces they can be larger, and tiles that two frames share are held meanwhile. Of 60 random chains on large grids, two needed 68 and 74 MiB, and were refused with `--memory 64MiB`. The old build also had such refusals.
+- **The planner takes a brick's frames for one box.** Across a fold or faces they can be larger, and tiles that two frames share are held meanwhile. Of 60 random chains on large grids, two needed 68 and 74 MiB, and were refused with `--memory 64MiB`. Of 91 that both builds ran, it refused three, and the old build five.
 - `map_window` in a loop is linear, but has a stage for each turn, and joins its arrays in each. Fifty turns took 13 times the CPU of the same turns written with `roll`.
 - A brick has one key, so a changed cell has all of each brick within reach made again. Random rolls and stencils with parity, and lost shards under a cascade, have no test of their own.

@@ -91,8 +91,44 @@ On `flash`, whose links are a tenth of its disks, it took 54.8 s against 53.8 fo
 
 None of the last four was mended. Profiles of `roll` and regions are flat, and mostly show cells moving between nodes. Points take 50 ms, about as long as any small job.
 
+## What stands in the way
+
+These rows miss their targets, and no small change would meet them. Release builds of 7232c914 and c0a830c6 took turns on cores of their own, on `even` at 20 MB/s.
+The table has the first one or two runs of each. Bytes are multiples of the source's, and are those of c0a830c6.
+
+| Job | Target | Limits, 7232c914 | Now | Read | Sent | Written |
+|---|---|---|---|---|---|---|
+| Eight reductions | 4 | 24.2 | 10.5, 10.9 | 8.3, 8.2 | 6.7, 6.2 | 0.65 |
+| Climatology, in whole columns | 2 | 4.4, 4.2 | 2.35, 2.37 | 1.75 | 1.5 | 0.14 |
+| Climatology, scattered | 2 | 6.7, 6.5 | 5.5, 5.3 | 2.2 | 3.3 | 0.16 |
+| Anomaly, in whole columns | 2 | 3.6, 3.5 | 2.6, 2.7 | 3.5 | 3.8 | 1.9 |
+| Anomaly, scattered | 2 | 4.5, 4.5 | 4.9, 4.0 | 5.0, 4.0 | 4.2, 5.8 | 1.8 |
+| Threshold, in whole columns | 3 | 20.0, 17.9 | 4.9, 3.8 | 2.2, 2.1 | 1.5, 1.6 | 0.57 |
+
+**Eight reductions need one job, or jobs that keep in step.** Their limit is 1.2 sources, so four limits are 4.7 for the disks, and as much for the links.
+The cells' way to three voters takes 3 between those. Totals and results took 1.1 even in 7232c914, which leaves room only if nearly every pass shares its reading.
+A [load](loads.md) lasts only while passes are waiting for it, and the jobs drift apart. Their 384 copies of bricks were loaded 491 times, and other passes read alone.
+The rig has no page cache. With one, on `bare`, the kernels read 3.03 sources in all six runs of both builds, which is one reading for each voter.
+
+**Jobs that run together also call sound nodes slow.** Each judges a node by its own bytes and its own waits, and those depend on which job made a load. One run on a busy machine had 54 such verdicts in 30 s.
+On cores of their own each job still hedged about 2,500 times, where those of 7232c914 did about 100. Spares borrowed 1.6 sources against 0.5, and totals took 2.1 against 1.1.
+On `bare`, on a busy machine, that sent 2.7 to 4.9 sources against 1.7 to 1.8. A trial with no such verdicts, except for stalls, sent 5.8 against 7.3, but read as much and took as long, so it was not kept.
+
+**A climatology of whole columns is at the supply's own pace.** Its disks move 1.9 sources, which is 1.8 limits, and it takes 1.3 times that.
+
+**Scattered columns have a floor of 2.25, and their nodes are uneven.** Columns of tiles are few, and differ in their land. In a trace of 20 years of 128 × 224, the links received 62 to 168 MB, with a mean of 104.
+The fullest link alone needed 3.8 limits, of the run's 5.5. Narrower columns would each fetch the same whole tiles. Sharing the results and moving them back follow in turn.
+
+**An anomaly reads its source twice,** since no cell can be made until its column's last year has been added. In whole columns its disks move 5.4 sources, which is 2.2 limits.
+One reading would need a node to hold a column of tiles, and to write bricks that span many such columns a part at a time.
+
+**The threshold's disks move 2.7 sources, which is 2.4 limits.** A column is ranked only once all of it has come, so the last columns' work follows the reading. Moving the results back then takes a further 0.55 limits.
+Its kernel selects from each cell eleven times. Selecting only among the values near the day before's answer gave the same bits, and was 1.3 to 1.6 times as fast by itself.
+That is about a tenth of the job's CPU, for twice the code, so it was not committed.
+
+**[One day](hot-cells.md#one-day)** took 2.6 s with copies and 2.8 with parity, against 3.4 and 3.7. It read 265 and 317 MB, and sent 378 and 445, which together are about three times its tiles. Five times as fast needs tiles that can be checked in parts.
+
 ## What is left
 
 - A plain mean takes 2.7 limits at this size, where its floor is 1.5. That gap is the supply's, and every row shares it.
-- The threshold selects from each cell eleven times, on each voter, and so is short of cores before disks.
 - A quantile of very few columns of tiles first stores a copy, so that all nodes have work.

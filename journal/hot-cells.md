@@ -26,7 +26,7 @@ One Python process makes all the requests, which is probably most of the time th
 | Copies | 212, 531, 335 | 652, 986, 696 | 613, 1,284, 1,025 |
 
 **A later build seemed to have regressed, and had not.** Its development build gave medians of 2.4 and 6.3 s at a load of about 170, where 7232c914 had just given 0.73.
-On shared cores at a load of up to 100, 7232c914 then gave 0.2 and 8.2 s, and c0a830c6 gave 1.5 and 3.2 with parity, and 2.6 and 4.7 with copies. In both pairs it read less than half, and sent less than a fifth, of what 7232c914 did.
+On shared cores at a load of up to 100, 7232c914 then gave 0.2 and 8.2 s, and c0a830c6 gave 1.5 and 3.2 with parity, and 2.6 and 4.7 with copies. With parity it read less than half, and sent less than a fifth, of what 7232c914 did.
 These are release builds on cores of their own, in turn, with three seeds for each kind of source.
 
 | | | Median, ms | p95, ms | MB read | MB sent |

@@ -45,7 +45,7 @@ In the simulator, a mean along a chain of 32 bricks went from 4.5 s to 1.4, and 
 
 - **Eight reductions miss their target of 4 limits.** Their totals and results alone sent 2.4 sources, since these bricks are only 128 steps deep. Spares borrowed another 1.9, with about 2,000 hedges a job.
   Each brick was loaded about once, but jobs waited up to 30 s for their keys behind the others' disks and links, and then read alone. The jobs also used 200 CPU seconds, on a machine that had few to spare.
-  A larger source on a quiet machine would tell these apart, and was not run.
+  [A larger source on quiet cores](everyday-jobs.md#what-stands-in-the-way) took 10.5 limits, and showed why.
 - **A deep array's seeds are large.** Its bricks are 14 to 20 cells wide, so seeds add 0.56 sources, and cross 16 busy links in turn.
 - Identical jobs took 18 s for the first, and 11 s more for the rest. A replica that had lost a shard to a substitute probably made it again.
 - A reduction of a scan or a stencil, and a climatology of whole columns, share no loads.
