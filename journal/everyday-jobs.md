@@ -126,7 +126,7 @@ One reading would need a node to hold a column of tiles, and to write bricks tha
 Its kernel selects from each cell eleven times. Selecting only among the values near the day before's answer gave the same bits, and was 1.3 to 1.6 times as fast by itself.
 That is about a tenth of the job's CPU, for twice the code, so it was not committed.
 
-**[One day](hot-cells.md#one-day)** took 2.6 s with copies and 2.8 with parity, against 3.4 and 3.7. It read 265 and 317 MB, and sent 378 and 445, which together are about three times its tiles. Five times as fast needs tiles that can be checked in parts.
+**[One day](hot-cells.md#one-day)** took 2.6 s on the deep source and 2.8 on maps, against 3.4 and 3.7. It read 265 and 317 MB, and sent 378 and 445, which together are about three times its tiles. Five times as fast needs tiles that can be checked in parts.
 
 ## What is left
 
