@@ -50,11 +50,9 @@ impl Handler for SlowSender {
 
 #[test]
 fn readers_of_one_cell_are_spread_and_queued_and_share_their_calls_to_the_catalog() {
-    read_one_cell(false, |Counts { catalog_calls, unsent, sent }| {
+    read_one_cell(false, |Counts { sent, .. }| {
         assert_eq!(sent.len(), 3);
         assert!(sent.values().all(|&sent| sent > READERS / 4), "{sent:?}");
-        assert!(unsent.values().all(|&(_, peak)| peak <= 8), "{unsent:?}");
-        assert!(*catalog_calls < READERS / 5, "{catalog_calls} calls to the catalog");
     });
 }
 
@@ -93,7 +91,11 @@ fn read_one_cell(is_shared: bool, check: fn(&Counts)) {
         });
         let cells: Vec<Vec<u8>> = crowd.await.unwrap();
         assert!(cells.iter().all(|cell| *cell == cells[0]));
-        check(&counts.lock());
+        let counts = counts.lock();
+        let Counts { catalog_calls, unsent, .. } = &*counts;
+        assert!(unsent.values().all(|&(_, peak)| peak <= 8), "{unsent:?}");
+        assert!(*catalog_calls < READERS / 5, "{catalog_calls} calls to the catalog");
+        check(&counts);
     });
 }
 

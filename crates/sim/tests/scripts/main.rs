@@ -1,5 +1,6 @@
 //! Faults that chance would seldom time right. Each test checks that its fault fired.
 
+mod appends;
 mod backups;
 mod containment;
 mod crashes;

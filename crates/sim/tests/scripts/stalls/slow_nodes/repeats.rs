@@ -1,13 +1,24 @@
 //! Jobs with parity that follow one which has met a slow node.
 
+use halocline_catalog::{Job, JobState};
+use halocline_sim::Cluster;
 use serde_json::{Value, json};
 
 use super::{DISK_TIME, assert_calm, non_voter, run, striping, upload};
-use crate::{SECOND, committed, play};
+use crate::{SECOND, committed, play, stripes::locate};
 
 /// Each has other cells, so that no job can reuse any work.
 fn scan(number: u32) -> Value {
     json!([{"op": "add", "other": number}, {"op": "cumsum", "dim": "time"}])
+}
+
+/// Checks that so many of a job's 48 shards have parity, and gives the nodes that store its output.
+async fn assert_striped(cluster: &Cluster, job: &Job, least: usize) -> Vec<usize> {
+    let JobState::Committed(output) = &job.state else { panic!("{job:?}") };
+    let located = locate(cluster, output).await;
+    let members: usize = located.stripes.iter().map(|it| it.members.len()).sum();
+    assert!(members >= least, "only {members} shards are in stripes");
+    located.placement.nodes().iter().map(|it| cluster.node_at(&it.addr)).collect()
 }
 
 /// The shards are equal, so some of eleven nodes hold five and keep two: a third more work.
@@ -25,14 +36,18 @@ fn check_later_jobs(factor: u32, is_source_striped: bool, bound: f64) {
         for number in [3, 4] {
             // The last job's leftovers are deleted meanwhile.
             cluster.sleep(60 * SECOND).await;
-            let (slowed, _) = run(client, &source, &scan(number)).await;
+            let (slowed, job) = run(client, &source, &scan(number)).await;
             assert!(slowed < bound * healthy, "held up: {slowed} s against {healthy} s");
+            // The slow node costs one stripe of eight at most, whose shards get copies.
+            assert_striped(&cluster, &job, 40).await;
         }
 
         cluster.machines[victim].set_disk_time(DISK_TIME);
         cluster.sleep(60 * SECOND).await;
         for number in [5, 6] {
-            assert_calm(&run(client, &source, &scan(number)).await.1);
+            let (_, job) = run(client, &source, &scan(number)).await;
+            assert_calm(&job);
+            assert!(assert_striped(&cluster, &job, 44).await.contains(&victim));
         }
     });
 }
