@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use halocline_core::{Result, ensure};
-use halocline_platform::{Arbiter, CatalogCopy, Choice, DRAFT_PREFIX};
+use halocline_platform::{Arbiter, BEHIND, CATALOG_FOLDER, CatalogCopy, Choice, DRAFT_PREFIX};
 
 use crate::{
     Notice,
@@ -135,6 +135,7 @@ fn choose(copies: &[CatalogCopy]) -> Result<Choice> {
     let is_seated = memory.has(LOG) || memory.seen() <= log.end();
     if identity.member().is_some() && is_seated && log.votes_alone() {
         peers.clone().try_for_each(|other| check_nothing_is_lost(log, other))?;
+        check_not_behind(log, peers.clone())?;
     }
 
     let mut files = BTreeMap::new();
@@ -151,6 +152,7 @@ fn choose(copies: &[CatalogCopy]) -> Result<Choice> {
         files.remove(name);
         files.extend(from.has(name).then(|| (name.to_owned(), from.place)));
     }
+    files.remove(BEHIND);
     let may_hold_more = |it: &&Reading| match (&it.log, &log.log) {
         (Some(own), Some(chosen)) => !is_seated || !chosen.contains(own),
         _ => it.has(LOG) && it.place != log.place,
@@ -219,6 +221,22 @@ fn check_nothing_is_lost(chosen: &Reading, other: &Reading) -> Result<()> {
         Corrupt,
         "the catalog's log in {second} is damaged, the one in {first} is older, and no other node \
          has one; to give up the later changes, move the folder `catalog` out of {second}"
+    );
+    Ok(())
+}
+
+/// Refuses a lone voter's log if every copy of it has missed changes, as a full disk's does.
+fn check_not_behind<'a>(
+    chosen: &Reading,
+    mut all: impl Iterator<Item = &'a Reading<'a>>,
+) -> Result<()> {
+    let dir = &chosen.copy.dir;
+    ensure!(
+        !chosen.has(BEHIND) || all.any(|it| it.log.is_some() && !it.has(BEHIND)),
+        Corrupt,
+        "the catalog in {dir} has fallen behind that on another disk, which is missing or has \
+         failed, and no other node has one. Bring that disk back; or, to give up the later commits \
+         and let their version numbers be used again, delete {dir}/{CATALOG_FOLDER}/{BEHIND}"
     );
     Ok(())
 }

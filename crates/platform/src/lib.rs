@@ -31,7 +31,7 @@ pub use discards::Discards;
 pub use disk::{Access, DIRECT_ALIGN, Disk, DiskState, File, Space, Stat, Stray};
 pub use disks::{
     CATALOG_FOLDER, DRAFT_PREFIX, SHARDS_FOLDER,
-    copies::{Arbiter, CatalogCopy, Choice, SET_ASIDE_PREFIX},
+    copies::{Arbiter, BEHIND, CatalogCopy, Choice, SET_ASIDE_PREFIX},
     label::is_unmounted,
 };
 use halocline_core::{JobId, Result};

@@ -1,5 +1,5 @@
 use halocline_core::ErrorKind;
-use halocline_platform::sim::{NetFaults, Snapshot};
+use halocline_platform::sim::{DiskFaults, NetFaults, Snapshot};
 use tokio::time::sleep;
 
 use super::rig::{Rig, seconds, until};
@@ -276,4 +276,54 @@ async fn refuse_old_disks(seed: u64, power_cuts: u64, restarts: u64) {
     rig.start_all(old.to_vec()).await;
     rig.healthy().await;
     assert_eq!(rig.open(old[0], "sst").await, Ok(version));
+}
+
+/// A lone voter with two disks, whose second was full while "late" was committed.
+async fn lone_voter_with_a_full_disk(seed: u64) -> (Rig, Version) {
+    let mut rig = Rig::new(seed, 1);
+    (rig.config.copies, rig.config.founders) = (1, 1);
+    rig.machines[0] = rig.machines[0].clone().with_drives(2, crate::ARBITER);
+    rig.start_all([0]).await;
+    rig.healthy().await;
+    rig.create("early", &[0]).await;
+    let full = DiskFaults { capacity: Some(0), ..DiskFaults::default() };
+    rig.machines[0].drives()[1].set_faults(full);
+    rig.put_new_labels(512 << 10).await.unwrap();
+    let late = rig.create("late", &[0]).await;
+    (rig, late)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_voter_does_not_start_from_a_copy_that_fell_behind_on_a_full_disk() {
+    for seed in 0..4 {
+        let (mut rig, late) = lone_voter_with_a_full_disk(seed).await;
+        let [current, full] = [0, 1].map(|it| rig.machines[0].drives()[it].clone());
+        rig.cut_power([0]);
+        current.set_broken(true);
+        full.set_faults(DiskFaults::default());
+        let refusal = rig.try_start(0).await.expect_err("it has forgotten a commit");
+        assert!(refusal.message.ends_with("delete /disk1/catalog/behind"), "{refusal}");
+
+        if seed % 2 == 0 {
+            current.set_broken(false);
+            rig.start_all([0]).await;
+            assert_eq!(rig.open(0, "late").await.unwrap(), late);
+        } else {
+            full.mount().remove_file("catalog/behind").unwrap();
+            rig.start_all([0]).await;
+            rig.open(0, "early").await.unwrap();
+            assert_eq!(rig.open(0, "late").await.unwrap_err().kind, ErrorKind::NotFound);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_voter_starts_from_a_copy_that_has_caught_up() {
+    let (mut rig, late) = lone_voter_with_a_full_disk(0).await;
+    rig.machines[0].drives()[1].set_faults(DiskFaults::default());
+    rig.start_all([0]).await;
+    rig.cut_power([0]);
+    rig.machines[0].drive().set_broken(true);
+    rig.start_all([0]).await;
+    assert_eq!(rig.open(0, "late").await.unwrap(), late);
 }

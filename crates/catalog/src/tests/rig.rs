@@ -56,7 +56,7 @@ impl Rig {
     pub async fn try_start(&mut self, at: usize) -> Result<()> {
         let machine = &self.machines[at];
         let config = Config { advertise: machine.addr().into(), ..self.config.clone() };
-        let catalog = Catalog::start(machine.boot(), config).await?;
+        let catalog = Catalog::start(machine.try_boot()?, config).await?;
         machine.serve(Arc::new(catalog.clone()));
         self.nodes[at] = Some(catalog);
         Ok(())

@@ -15,6 +15,8 @@ use crate::Disk;
 
 /// Starts the name, in a node's folder, of each file of a copy that was set aside.
 pub const SET_ASIDE_PREFIX: &str = "set-aside.";
+/// The file that marks a copy which has missed a change. Only its name counts.
+pub const BEHIND: &str = "behind";
 
 /// What one disk has of the catalog.
 pub struct CatalogCopy {

@@ -1,7 +1,8 @@
 //! The catalog's folder, of which every disk has a copy.
 //!
 //! Each change is made to all the *current* copies. One that misses a change is no longer current,
-//! until it has caught up. Nothing records which those are, since a start goes by what they hold.
+//! until it has caught up. A start goes by what the copies hold, but may find only such a one, so
+//! it is marked as [`BEHIND`] if its disk allows that.
 
 use std::{
     collections::BTreeMap,
@@ -14,7 +15,7 @@ use parking_lot::Mutex;
 
 use super::{
     CATALOG_FOLDER as FOLDER, DRAFT_PREFIX, Given, Numbered, Together,
-    copies::{Arbiter, CatalogCopy, Choice},
+    copies::{Arbiter, BEHIND, CatalogCopy, Choice},
     if_found, put_file, read_file,
 };
 use crate::{Access, Disk, File, Space, Stat};
@@ -52,9 +53,22 @@ fn rewrite(disk: &dyn Disk, wanted: &Wanted) -> io::Result<()> {
         }
     }
     for name in disk.list(FOLDER)?.iter().filter(|&name| !wanted.contains_key(name)) {
+        if name == BEHIND {
+            // The mark must outlast the old files.
+            disk.sync_dir(FOLDER)?;
+        }
         if_found(disk.remove_file(&format!("{FOLDER}/{name}")))?;
     }
     disk.sync_dir(FOLDER)
+}
+
+/// Marks a copy as one that misses changes. A full disk has room for another name of a file, or
+/// else for a changed one. A disk that has failed may take neither.
+fn mark_behind(disk: &dyn Disk) {
+    let [mark, identity, probe] = [BEHIND, "identity", "probe"].map(|it| format!("{FOLDER}/{it}"));
+    let marked = disk.stat(&mark).map(drop).or_else(|_| disk.link(&identity, &mark));
+    let marked = marked.or_else(|_| disk.rename(&probe, &mark));
+    marked.and_then(|()| disk.sync_dir(FOLDER)).ok();
 }
 
 /// The first success, or else the last failure.
@@ -112,6 +126,7 @@ impl Mirror {
             disk.create_dir(FOLDER)?;
             disk.sync_dir("")?;
             renew(&*disk)?;
+            if_found(disk.remove_file(&format!("{FOLDER}/{BEHIND}")))?;
             for file in state.open.drain(..).filter_map(|file| file.upgrade()) {
                 file.copies.lock().clear();
             }
@@ -123,9 +138,15 @@ impl Mirror {
     /// Makes a disk's copy current.
     pub fn catch_up(&self, (number, disk): &Numbered) -> io::Result<()> {
         let mut state = self.state.lock();
-        if state.current.contains_key(number) {
-            return Ok(());
+        if !state.current.contains_key(number) {
+            self.copy_to(&state, *number, &**disk).inspect_err(|_| mark_behind(&**disk))?;
+            state.current.insert(*number, disk.clone());
         }
+        Ok(())
+    }
+
+    /// Gives a disk the current files, and opens those on it that are open on the others.
+    fn copy_to(&self, state: &State, number: usize, disk: &dyn Disk) -> io::Result<()> {
         let (&from, source) = state.current.first_key_value().expect("one copy is current");
         let mut wanted = Wanted::new();
         for name in source.list(FOLDER)? {
@@ -140,7 +161,7 @@ impl Mirror {
         }
         // A source that has been emptied must not empty the others.
         super::label::look_for(&**source)?;
-        rewrite(&**disk, &wanted)?;
+        rewrite(disk, &wanted)?;
 
         // An open file may have been renamed, or have lost its name.
         let paths = wanted.keys().map(|name| format!("{FOLDER}/{name}"));
@@ -148,13 +169,12 @@ impl Mirror {
         let paths = paths.collect::<io::Result<BTreeMap<_, _>>>()?;
         for file in state.open.iter().filter_map(Weak::upgrade) {
             let mut copies = file.copies.lock();
-            copies.remove(number);
+            copies.remove(&number);
             let id = copies.get(&from).map(|it| it.stat()).transpose()?.map(|it| it.id);
             if let Some(path) = id.and_then(|id| paths.get(&id)) {
-                copies.insert(*number, disk.open(path, file.access)?);
+                copies.insert(number, disk.open(path, file.access)?);
             }
         }
-        state.current.insert(*number, disk.clone());
         Ok(())
     }
 
@@ -210,7 +230,9 @@ impl State {
     /// Keeps the copies on which a change has succeeded, unless it has on none.
     fn settle(&mut self, results: BTreeMap<usize, io::Result<()>>) -> io::Result<()> {
         if results.values().any(Result::is_ok) {
-            self.current.retain(|number, _| results.get(number).is_some_and(Result::is_ok));
+            let missed =
+                |number: &usize, _: &mut _| !results.get(number).is_some_and(Result::is_ok);
+            self.current.extract_if(.., missed).for_each(|(_, disk)| mark_behind(&*disk));
         }
         first_ok(results.into_values())
     }

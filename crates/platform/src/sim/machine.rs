@@ -110,7 +110,12 @@ impl Machine {
 
     /// Ends any node that is running, and gives the platform for a new one.
     pub fn boot(&self) -> Platform {
-        self.boot_at(self.first_boot.get_or_init(Instant::now).elapsed()).expect("a drive works")
+        self.try_boot().expect("a drive works")
+    }
+
+    /// The same, where its drives may be refused.
+    pub fn try_boot(&self) -> Result<Platform> {
+        self.boot_at(self.first_boot.get_or_init(Instant::now).elapsed())
     }
 
     /// Boots on a runtime of its own, which must be told how long the simulation has run.
