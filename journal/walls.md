@@ -26,7 +26,7 @@ A record in the catalog would also outlast a restart of all nodes, which this do
 
 That is 0.9 ms and 1.2 KB for each brick on a node. **A mean of the first array was another wall.** It opened all its leaves at once, since it counted only their totals. Each node passed 1 GiB, and stopped answering.
 
-**The coordinator's costs follow the open shards.** `coordinator/tally/large.rs` plays a stage of a minute to the real tally, with no messages. These are shares of one core, in a build with little optimisation, while a tick still came every 100 ms.
+**The coordinator's costs follow the open shards.** At c0a830c6, `coordinator/tally/large.rs` played a stage of a minute to the real tally, with no messages, and timed it. These are shares of one core, in a build with little optimisation, while a tick still came every 100 ms.
 
 | Nodes | Shards | Ticks | Reports | Polls |
 |---|---|---|---|---|
@@ -36,6 +36,9 @@ That is 0.9 ms and 1.2 KB for each brick on a node. **A mean of the first array 
 | 100 | 8,000 | 37% | 11% | 11% |
 
 Losing two of 100 or 300 nodes changed none of that by more than two points. At those rates 8,000 shards on 1,000 nodes would have filled most of a thread.
+
+**Those averages hid a cost of shards times nodes.** Each shard with two receipts searched the whole roll for nodes that can give none, so the cost came at the stage's end. The model is now a test that counts looks at the roll between two ticks.
+With 2,400 shards the most were 508,800 on 100 nodes, and 2,908,800 on 600. The roll now keeps that set, and they are 81,447 and 79,428. The test does not count searches of the catalog's list of members.
 
 | Wall | What was done |
 |---|---|

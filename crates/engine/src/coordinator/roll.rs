@@ -1,6 +1,6 @@
 //! The workers that a job's driver has called on, and its one verdict on each.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 use halocline_catalog::{Member, Receipt};
@@ -55,22 +55,16 @@ struct Entry {
     refused: Option<u64>,
 }
 
-impl Entry {
-    fn judge(&mut self, verdict: Verdict, now: Instant) {
-        if self.verdict != verdict {
-            (self.verdict, self.changed) = (verdict, Some(now));
-        }
-    }
-}
-
 pub struct Roll {
     entries: BTreeMap<NodeId, Entry>,
+    /// It is asked for at every shard, so it is kept and not searched for.
+    unusable: BTreeSet<NodeId>,
     last_task: TaskNumber,
 }
 
 impl Roll {
     pub fn new(fence: u64) -> Self {
-        Self { entries: BTreeMap::new(), last_task: (fence, 0) }
+        Self { entries: BTreeMap::new(), unusable: BTreeSet::new(), last_task: (fence, 0) }
     }
 
     /// Lists a node, if it is new, as sound.
@@ -88,8 +82,23 @@ impl Roll {
         entry.peer.addr.clone_from(&peer.addr);
     }
 
+    fn all(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.values().inspect(|_| count_look())
+    }
+
     fn entry(&mut self, node: NodeId) -> &mut Entry {
         self.entries.get_mut(&node).expect("the node is on the roll")
+    }
+
+    fn judge(&mut self, node: NodeId, verdict: Verdict, now: Instant) {
+        let entry = self.entry(node);
+        if entry.verdict != verdict {
+            (entry.verdict, entry.changed) = (verdict, Some(now));
+        }
+        match verdict {
+            Verdict::Stale | Verdict::Unreachable => self.unusable.insert(node),
+            Verdict::Sound | Verdict::Silent | Verdict::Missed => self.unusable.remove(&node),
+        };
     }
 
     /// Whether the job had another coordinator before this one.
@@ -103,7 +112,7 @@ impl Roll {
     }
 
     pub fn peers(&self) -> Vec<Peer> {
-        self.entries.values().map(|entry| entry.peer.clone()).collect()
+        self.all().map(|entry| entry.peer.clone()).collect()
     }
 
     pub fn peer(&self, node: NodeId) -> &Peer {
@@ -112,18 +121,18 @@ impl Roll {
 
     /// A node that has never been called on is taken to be sound.
     pub fn verdict(&self, node: NodeId) -> Verdict {
+        count_look();
         self.entries.get(&node).map_or(Verdict::Sound, |entry| entry.verdict)
     }
 
     /// When each node that has come to have this verdict got it.
     pub fn times_of(&self, verdict: Verdict) -> impl Iterator<Item = Instant> {
-        self.entries.values().filter(move |it| it.verdict == verdict).filter_map(|it| it.changed)
+        self.all().filter(move |it| it.verdict == verdict).filter_map(|it| it.changed)
     }
 
     /// The nodes that can give no receipt, although the catalog's leader may hear them.
     pub fn unusable(&self) -> impl Iterator<Item = NodeId> {
-        let is_unusable = |it: &&Entry| matches!(it.verdict, Verdict::Stale | Verdict::Unreachable);
-        self.entries.values().filter(is_unusable).map(|entry| entry.peer.id)
+        self.unusable.iter().copied()
     }
 
     /// Whether a node is lost, and has been since this time.
@@ -142,7 +151,7 @@ impl Roll {
     /// How many nodes have reported, and have since fallen silent or restarted. The catalog's leader
     /// may miss one first.
     pub fn stopped_at_work(&self, is_heard: impl Fn(NodeId) -> bool) -> usize {
-        let reported = self.entries.values().filter(|it| it.incarnation.is_some());
+        let reported = self.all().filter(|it| it.incarnation.is_some());
         reported.filter(|it| it.has_stopped || !is_heard(it.peer.id)).count()
     }
 
@@ -160,26 +169,26 @@ impl Roll {
         let (entry, incarnation) = (self.entry(node), report.incarnation);
         entry.presence = report.presence;
         let is_stale = entry.refused >= Some(incarnation);
-        entry.judge(if is_stale { Verdict::Stale } else { Verdict::Sound }, now);
         let is_new = entry.incarnation.replace(incarnation).is_some_and(|last| last < incarnation);
         entry.has_stopped |= is_new;
+        self.judge(node, if is_stale { Verdict::Stale } else { Verdict::Sound }, now);
         is_new
     }
 
     pub fn note_silence(&mut self, node: NodeId, now: Instant) {
         if self.verdict(node).answers() {
             self.entry(node).has_stopped = true;
-            self.entry(node).judge(Verdict::Silent, now);
+            self.judge(node, Verdict::Silent, now);
         }
     }
 
     /// Takes in the view of the catalog's leader, which may confirm a silence, or cease to.
     pub fn note_members(&mut self, members: &[Member], now: Instant) {
-        for (&node, entry) in &mut self.entries {
-            if matches!(entry.verdict, Verdict::Silent | Verdict::Missed) {
-                let is_heard = member(members, node).is_some_and(|it| it.alive);
-                entry.judge(if is_heard { Verdict::Silent } else { Verdict::Missed }, now);
-            }
+        let silent =
+            self.all().filter(|it| matches!(it.verdict, Verdict::Silent | Verdict::Missed));
+        for node in Vec::from_iter(silent.map(|it| it.peer.id)) {
+            let is_heard = member(members, node).is_some_and(|it| it.alive);
+            self.judge(node, if is_heard { Verdict::Silent } else { Verdict::Missed }, now);
         }
     }
 
@@ -189,7 +198,7 @@ impl Roll {
 
     /// Probes the silent nodes. True if any of them proves to be unreachable.
     pub async fn probe_silent(&mut self, local: &LocalNode) -> bool {
-        let silent = self.entries.values().filter(|entry| entry.verdict == Verdict::Silent);
+        let silent = self.all().filter(|entry| entry.verdict == Verdict::Silent);
         let calls = Vec::from_iter(silent.map(|entry| ForwardPing { node: entry.peer.clone() }));
         let probes = calls.into_iter().map(|call| async move {
             let reach = probe(&local.catalog, &local.peers, &call.node, &call, None).await;
@@ -201,13 +210,13 @@ impl Roll {
     }
 
     pub fn note_unreachable(&mut self, node: NodeId, now: Instant) {
-        self.entry(node).judge(Verdict::Unreachable, now);
+        self.judge(node, Verdict::Unreachable, now);
     }
 
     /// Whether this node may be the one that is cut off. If it `leads` the catalog, the leader's word
     /// is only its own.
     pub fn has_unconfirmed_silence(&self, leads: bool) -> bool {
-        let mut verdicts = self.entries.values().map(|entry| entry.verdict);
+        let mut verdicts = self.all().map(|entry| entry.verdict);
         verdicts.any(|verdict| verdict == Verdict::Silent || leads && verdict == Verdict::Missed)
     }
 
@@ -215,8 +224,20 @@ impl Roll {
     pub fn forget_unless(&mut self, is_kept: impl Fn(Verdict) -> bool) {
         for entry in self.entries.values_mut().filter(|entry| !is_kept(entry.verdict)) {
             (entry.verdict, entry.changed) = (Verdict::Sound, None);
+            self.unusable.remove(&entry.peer.id);
         }
     }
+}
+
+#[cfg(test)]
+thread_local! {
+    /// How often this thread has looked at a node on a roll.
+    pub static LOOKS: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+}
+
+fn count_look() {
+    #[cfg(test)]
+    LOOKS.set(LOOKS.get() + 1);
 }
 
 /// Finds a node in the catalog's list of members, which is sorted.

@@ -1,15 +1,15 @@
-//! A model of a stage on many nodes, which times the coordinator's bookkeeping.
+//! A model of a stage on many nodes, which counts the coordinator's looks at its nodes.
 
 use halocline_core::Digest;
 
 use super::*;
 use crate::{
-    coordinator::ring,
+    coordinator::{ring, roll::LOOKS},
     wire::{Load, Loan, Sealed},
 };
 
 /// The seconds that the stage takes on each node, and the bricks in each shard.
-const SECONDS: u64 = 60;
+const SECONDS: u64 = 12;
 const BRICKS: u64 = 2100;
 const BRICK_CELLS: u64 = 1 << 23;
 const GROUPS: usize = 32;
@@ -57,13 +57,8 @@ fn report(tally: &Tally, node: NodeId, age: Duration) -> Report {
     Report { bricks_done: report.headway, load, ..report }
 }
 
-fn timed<T>(spent: &mut Duration, work: impl FnOnce() -> T) -> T {
-    let (start, result) = (Instant::now(), work());
-    *spent += start.elapsed();
-    result
-}
-
-fn play(nodes: usize, shards: usize, lost: usize) {
+/// Plays a stage, and gives the most looks between two ticks.
+fn play(nodes: usize, shards: usize, lost: usize) -> u64 {
     let racks = halocline_catalog::Racks::for_replicas(
         (0..nodes).map(|id| (id, Some(RACKS[id % RACKS.len()]))),
         3,
@@ -97,48 +92,41 @@ fn play(nodes: usize, shards: usize, lost: usize) {
         patience,
         start,
     );
-    let [mut ticks, mut reports, mut polls, mut longest] = [Duration::ZERO; 4];
     let period = timeouts::REPORT_HOLD.div_duration_f64(timeouts::STAFFING_PERIOD).round() as usize;
-    for step in 1.. {
+    let lost_tasks = (0..lost).map(|id| tally.tasks(peer(id).id).len() as u64).sum::<u64>();
+    let (mut step, mut most_looks) = (0, 0);
+    while tally.finished().ok().unwrap().is_none() {
+        step += 1;
         let age = step as u32 * timeouts::STAFFING_PERIOD;
+        assert!(age.as_secs() < 2 * SECONDS, "the stage never ended");
         let is_dead = |id: usize| id < lost && age.as_secs() >= SECONDS / 3;
-        let (members, before) = (members(nodes, is_dead), ticks);
-        assert!(timed(&mut ticks, || tally.tick(members, start + age)).is_ok());
-        longest = longest.max(ticks - before);
+        assert!(tally.tick(members(nodes, is_dead), start + age).is_ok());
         let all = Vec::from_iter(0..nodes);
         for group in all.chunks(nodes.div_ceil(GROUPS)).skip(step % period).step_by(period) {
             for &id in group {
                 let (node, said) = (peer(id).id, report(&tally, peer(id).id, age));
-                timed(&mut reports, || match is_dead(id) {
+                match is_dead(id) {
                     true => tally.lose(node),
                     false => assert!(tally.report(node, &said, start + age).is_ok()),
-                });
-                timed(&mut polls, || {
-                    (tally.staff_stirred(), tally.new_tasks(node), tally.standings(node))
-                });
+                }
+                drop((tally.staff_stirred(), tally.new_tasks(node), tally.standings(node)));
             }
-            timed(&mut polls, || {
-                (tally.speeds.judge(start + age), tally.outlook(), tally.outlook())
-            });
+            tally.speeds.judge(start + age);
+            drop(tally.outlook());
         }
-        if tally.finished().is_ok_and(|shards| shards.is_some()) {
-            let share = |spent: Duration| 100.0 * spent.div_duration_f64(age);
-            return println!(
-                "{nodes} nodes, {shards} shards, {lost} lost: of a core, {:.1}% in ticks, {:.1}% in reports and \
-                 {:.1}% in polls. The longest tick took {longest:.1?}",
-                share(ticks),
-                share(reports),
-                share(polls),
-            );
-        }
-        assert!(age.as_secs() < 2 * SECONDS, "the stage never ended");
+        most_looks = most_looks.max(LOOKS.take());
     }
+    assert_eq!(tally.substitutes, lost_tasks, "only the lost nodes' tasks move");
+    most_looks.max(LOOKS.take())
 }
 
 #[test]
-#[ignore = "it prints times, for journal/walls.md"]
-fn the_bookkeeping_of_a_large_stage() {
-    for (nodes, shards) in [(100, 800), (100, 8000), (300, 2400), (1000, 4000), (1000, 8000)] {
-        [0, 2].into_iter().for_each(|lost| play(nodes, shards, lost));
+fn the_bookkeeping_of_a_shard_does_not_grow_with_the_nodes() {
+    for lost in [0, 2] {
+        let [few, many] = [100, 600].map(|nodes| play(nodes, 2400, lost));
+        assert!(
+            many < few + few / 2,
+            "{few} looks on 100 nodes and {many} on 600, with {lost} lost"
+        );
     }
 }
