@@ -3,7 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, join_all, select_ok},
+    stream::FuturesUnordered,
+};
 use halocline_catalog::Catalog;
 use halocline_core::{Counter, Error, NodeId, Peer, Result, error};
 use halocline_platform::{Account, Channel, Inflow, Network, Throttle};
@@ -205,6 +209,35 @@ impl Peers {
         account: &Account,
     ) -> Result<C::Reply> {
         self.any_with_grace(peers, call, max_wait, || async {}, account).await
+    }
+
+    /// What one of some peers answers, or what is found `otherwise` if they fail, are silent or are slow.
+    pub async fn any_or<'a, C: Call>(
+        &'a self,
+        peers: Vec<Peer>,
+        call: &'a C,
+        otherwise: impl FnOnce() -> BoxFuture<'a, Result<C::Reply>>,
+        account: &'a Account,
+    ) -> Result<C::Reply> {
+        let mut sent = self.any(peers.clone(), call, timeouts::SLOW_READ, account).boxed();
+        // Rebuilding takes many reads, so even a peer that is known to be slow gets a short start.
+        let trouble = |peer: &Peer| {
+            let peer = peer.clone();
+            async move {
+                tokio::select! {
+                    biased;
+                    () = self.silence_unless_known(&peer, timeouts::HEDGE_SILENCE) => {}
+                    () = self.slowness(peer.id).then(|()| sleep(timeouts::HEDGE_SILENCE)) => {}
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            sent = &mut sent => if sent.is_ok() { sent } else { otherwise().await },
+            _ = timeout(timeouts::SLOW_READ, join_all(peers.iter().map(trouble))) => {
+                Ok(select_ok([sent, otherwise()]).await?.0)
+            }
+        }
     }
 
     /// As [`Self::any`], but a peer that is merely late has until `grace` ends, after its `max_wait`.

@@ -29,7 +29,7 @@ pub use self::{
     open::{OpenBrick, Sequence},
     places::Places,
     run::{TileRun, run_length},
-    supply::{Cache, Lockstep, Pinned, Sharers, Slot, Stride, Supply, Turns},
+    supply::{Cache, Lockstep, Pinned, ShardTurns, Sharers, Slot, Supply, Turns},
 };
 use crate::{
     local::LocalNode,

@@ -14,20 +14,16 @@ use std::{
 use bytes::Bytes;
 use futures::{
     FutureExt, StreamExt, TryFutureExt, TryStreamExt,
-    future::{BoxFuture, join_all, select_ok},
+    future::BoxFuture,
     stream::{self, FuturesUnordered},
 };
 use halocline_core::{BrickId, Peer, Result, Stripe, error};
 use halocline_kernels::tile;
-use halocline_platform::Account;
 use halocline_store::{
     Contents, Manifest,
     parity::{Member, RowIndex, StoredForm},
 };
-use tokio::{
-    sync::Mutex,
-    time::{sleep, timeout},
-};
+use tokio::sync::Mutex;
 
 use super::{
     Source, TileRun,
@@ -36,9 +32,9 @@ use super::{
     supply::spawn,
 };
 use crate::{
-    local::{Peers, RowHead},
+    local::RowHead,
     timeouts,
-    wire::{Call, EncodedCells, Errand, GetTiles, Named, StoredTile},
+    wire::{Call, EncodedCells, GetTiles, Named, StoredTile},
 };
 
 /// The rows whose indexes are fetched at once, to rebuild a manifest.
@@ -58,37 +54,6 @@ pub struct Rebuilder {
     latest: Mutex<Option<Arc<Row>>>,
     /// The runs that it has dealt to proxies.
     turns: AtomicUsize,
-}
-
-impl Peers {
-    /// What one of some peers answers, or what is found `otherwise` if they fail, are silent or are slow.
-    pub async fn any_or<'a, C: Call>(
-        &'a self,
-        peers: Vec<Peer>,
-        call: &'a C,
-        otherwise: impl FnOnce() -> BoxFuture<'a, Result<C::Reply>>,
-        account: &'a Account,
-    ) -> Result<C::Reply> {
-        let mut sent = self.any(peers.clone(), call, timeouts::SLOW_READ, account).boxed();
-        // Rebuilding takes many reads, so even a peer that is known to be slow gets a short start.
-        let trouble = |peer: &Peer| {
-            let peer = peer.clone();
-            async move {
-                tokio::select! {
-                    biased;
-                    () = self.silence_unless_known(&peer, timeouts::HEDGE_SILENCE) => {}
-                    () = self.slowness(peer.id).then(|()| sleep(timeouts::HEDGE_SILENCE)) => {}
-                }
-            }
-        };
-        tokio::select! {
-            biased;
-            sent = &mut sent => if sent.is_ok() { sent } else { otherwise().await },
-            _ = timeout(timeouts::SLOW_READ, join_all(peers.iter().map(trouble))) => {
-                Ok(select_ok([sent, otherwise()]).await?.0)
-            }
-        }
-    }
 }
 
 impl Source {
@@ -224,9 +189,8 @@ impl Rebuilder {
             let places = row.places.nodes().filter_map(|(nodes, _)| nodes.first());
             let proxies = Vec::from_iter(places.filter(is_sound));
             if let Some(&proxy) = proxies.get(turn % proxies.len().max(1)) {
-                let errand =
-                    Errand { replicas: Vec::new(), dtype: run.dtype, tiling: run.part.clone() };
-                let call = GetTiles { errand: Some(errand), ..source.call_for(&run, false) };
+                let call =
+                    GetTiles { errand: run.errand(Vec::new()), ..source.call_for(&run, false) };
                 // A late reply is waited for. This node's link may be why, and rebuilding would add to that.
                 tokio::select! {
                     biased;

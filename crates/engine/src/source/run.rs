@@ -1,12 +1,15 @@
 //! A *run*: the tiles of one brick that one request or one turn on a core takes.
 
-use halocline_core::{Counter, DType, Result, TILE_CELLS, Tiling, ensure, error};
+use bytes::Bytes;
+use halocline_core::{Counter, DType, Peer, Result, ShardId, TILE_CELLS, Tiling, ensure, error};
+use halocline_platform::Account;
 use halocline_store::Buffer;
 
 use super::{Rebuilder, Source, serve::read_tiles};
 use crate::{
     Witnesses,
-    wire::{BATCH_TILES, GetTiles, Named, StoredTile},
+    local::LocalNode,
+    wire::{BATCH_TILES, Errand, GetTiles, Named, StoredTile},
 };
 
 #[derive(Clone)]
@@ -62,6 +65,11 @@ impl TileRun {
         self.tiles.iter().map(move |&it| self.part.tile(&positions.point(it)).cells() * size)
     }
 
+    /// What a proxy must know to get it, from these `replicas` or by rebuilding.
+    pub(super) fn errand(&self, replicas: Vec<Peer>) -> Option<Errand> {
+        Some(Errand { replicas, dtype: self.dtype, tiling: self.part.clone() })
+    }
+
     fn only(&self, tiles: &[u64]) -> Self {
         Self { tiles: tiles.into(), part: self.part.clone(), ..*self }
     }
@@ -71,6 +79,22 @@ impl TileRun {
         let wanted = self.tiles.iter().map(|&number| self.part.tile(&positions.point(number)));
         sent.len() == wanted.len() && wanted.zip(sent).all(|(cells, it)| it.region.contains(&cells))
     }
+}
+
+/// Fetches or rebuilds some tiles of a brick that this node lacks, as another node's proxy.
+pub(super) async fn do_errand(
+    local: LocalNode,
+    (shard, brick, tiles): (ShardId, Named, Vec<u64>),
+    Errand { replicas, dtype, tiling: part }: Errand,
+    account: Account,
+) -> Result<Vec<StoredTile>> {
+    let source = Source::new(&local, shard, &replicas, &account).striped(true);
+    source.fetch(&TileRun { brick, dtype, part, tiles }, false).await
+}
+
+/// The stored forms alone, as a stretch has them.
+pub(super) fn encoded(tiles: Vec<StoredTile>) -> Vec<Bytes> {
+    tiles.into_iter().map(|tile| tile.cells.encoded).collect()
 }
 
 impl Source {

@@ -6,12 +6,11 @@ use halocline_kernels::tile;
 use halocline_platform::{Account, Before, Priority, Share};
 use halocline_store::{Buffer, Contents, Manifest};
 
-use super::{Source, TileRun};
+use super::run::do_errand;
 use crate::{
     local::{LocalNode, REPAIR_USER, errand},
     wire::{
-        EncodedCells, Errand, GetContents, GetManifest, GetShard, GetTiles, Named, StoredTile,
-        WholeShard,
+        EncodedCells, GetContents, GetManifest, GetShard, GetTiles, Named, StoredTile, WholeShard,
     },
 };
 
@@ -41,9 +40,8 @@ pub async fn tiles(local: &LocalNode, call: GetTiles) -> Result<Vec<StoredTile>>
 /// Rebuilds the tiles of a call that has an errand. That waits for other nodes' replies.
 pub async fn rebuilt(local: &LocalNode, call: GetTiles) -> Result<Vec<StoredTile>> {
     let (account, GetTiles { shard, brick, tiles, errand, .. }) = (account_for(&call), call);
-    let Errand { replicas, dtype, tiling: part } = errand.expect("it has an errand");
-    let source = Source::new(local, shard, &replicas, &account).striped(true);
-    source.fetch(&TileRun { brick, dtype, part, tiles }, false).await
+    do_errand(local.clone(), (shard, brick, tiles), errand.expect("it has an errand"), account)
+        .await
 }
 
 fn account_for(call: &GetTiles) -> Account {

@@ -3,7 +3,7 @@
 //! It keeps a stretch until all the sharers that were named have taken it. Nothing waits for room: when
 //! the cache is full, the oldest stretch goes, unless its sharers keep in [step](super::Lockstep), which
 //! bounds how many they have. A whole brick can also be *pinned*, in memory that its
-//! holder has reserved.
+//! owner has reserved.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

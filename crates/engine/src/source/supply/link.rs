@@ -40,9 +40,8 @@ struct State {
     least_bytes: u64,
     /// By supplier, the bytes that are on their way.
     coming: BTreeMap<NodeId, u64>,
-    /// Oldest first.
-    lacking: VecDeque<Request>,
-    sparing: VecDeque<Request>,
+    lacking: Queue,
+    sparing: Queue,
     /// The bytes that have come, each counted for less as time passes.
     arrived: f64,
     /// The stored bytes that it has brought in place of the disk.
@@ -51,6 +50,9 @@ struct State {
     full_use: FullUse,
     updated: Instant,
 }
+
+/// Oldest first.
+type Queue = VecDeque<Request>;
 
 struct Request {
     supplier: NodeId,
@@ -84,15 +86,22 @@ impl Link {
 
     /// Waits for a turn for a stretch that this node lacks, with so many bytes of cells.
     pub async fn turn_for_lacking(&self, supplier: NodeId, bytes: u64) -> Turn {
-        let (sender, turn) = oneshot::channel();
-        self.change(|state| state.lacking.push_back(Request { supplier, bytes, sender }));
-        turn.await.expect("the link outlives those that wait for it")
+        self.turn(|state| &mut state.lacking, supplier, bytes).await
     }
 
     /// The same for one that it could read. A short one counts in full, since it spares the disk less.
     pub async fn turn_for_sparing(&self, supplier: NodeId) -> Turn {
-        let ((sender, turn), bytes) = (oneshot::channel(), STRETCH_BYTES);
-        self.change(|state| state.sparing.push_back(Request { supplier, bytes, sender }));
+        self.turn(|state| &mut state.sparing, supplier, STRETCH_BYTES).await
+    }
+
+    async fn turn(
+        &self,
+        queue: fn(&mut State) -> &mut Queue,
+        supplier: NodeId,
+        bytes: u64,
+    ) -> Turn {
+        let (sender, turn) = oneshot::channel();
+        self.change(|state| queue(state).push_back(Request { supplier, bytes, sender }));
         turn.await.expect("the link outlives those that wait for it")
     }
 

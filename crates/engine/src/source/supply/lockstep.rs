@@ -1,6 +1,6 @@
 //! Keeping a striped shard's three sharers in step, so that its holder reads the source once for all.
 //!
-//! They make its bricks in the same order, and in [stride](super::stride) with the job's other
+//! They make its bricks in the same order, and take [turns](super::turns) with the job's other
 //! shards. A sharer that is a whole window ahead of another waits. If the window does not move, or
 //! the other is slow or silent, it goes on without that *laggard*.
 //!
@@ -21,7 +21,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use super::Stride;
+use super::ShardTurns;
 use crate::{local::LocalNode, timeouts, wire::GetStretch};
 
 /// The stretches by which one sharer may be ahead of another, for each slot.
@@ -41,7 +41,7 @@ pub struct Lockstep {
     /// The holder, and then the keepers that take from it.
     pub(super) sharers: Vec<NodeId>,
     /// At the holder's disk, or at a keeper's link.
-    stride: Arc<Stride>,
+    turns: Arc<ShardTurns>,
     slots: usize,
     /// For the bricks whose passes are running, and for as many that are being prepared.
     running: Arc<Semaphore>,
@@ -77,11 +77,11 @@ pub type Slot = OwnedSemaphorePermit;
 
 impl Lockstep {
     /// Its sharers each make so many of the shard's bricks at a time.
-    pub fn new(holder: Peer, keepers: &[NodeId], slots: usize, stride: Stride) -> Self {
+    pub fn new(holder: Peer, keepers: &[NodeId], slots: usize, turns: ShardTurns) -> Self {
         Self {
             sharers: [&[holder.id], keepers].concat(),
             holder,
-            stride: stride.into(),
+            turns: turns.into(),
             slots,
             running: Semaphore::new(slots).into(),
             next: Semaphore::new(slots),
@@ -96,8 +96,8 @@ impl Lockstep {
         self.sharers.len() > 1 && self.sharers.contains(&node)
     }
 
-    pub(super) fn stride(&self) -> Arc<Stride> {
-        self.stride.clone()
+    pub(super) fn turns(&self) -> Arc<ShardTurns> {
+        self.turns.clone()
     }
 
     /// Prepares a brick while the one before it runs, and waits for that to end. Bricks get their

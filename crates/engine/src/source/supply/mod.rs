@@ -16,8 +16,8 @@ mod cache;
 mod link;
 mod lockstep;
 mod sharers;
-mod stride;
 mod thrift;
+mod turns;
 mod window;
 
 use std::{
@@ -38,14 +38,14 @@ pub use self::{
     cache::{Cache, Pinned},
     lockstep::{Lockstep, Slot},
     sharers::Sharers,
-    stride::{Stride, Turns},
+    turns::{ShardTurns, Turns},
     window::Window,
 };
-use super::{Source, TileRun};
+use super::run::{do_errand, encoded};
 use crate::{
     local::{LocalNode, Sharing},
     timeouts,
-    wire::{Errand, GetStretch, Named, Need, RunId, STRETCH_BYTES},
+    wire::{Errand, GetStretch, Named, Need, RunId, STRETCH_BYTES, StretchName},
 };
 
 /// The bricks that stay open for other nodes, besides two for each core.
@@ -132,7 +132,7 @@ impl Supply {
                 let bytes = extents.stretch(&call.stretch.tiles, account)?.memory_bytes();
                 room = Some(self.local.memory.replies.reserve_share(account.share, bytes).await?);
             }
-            self.read(&call, &extents, lockstep.map(Lockstep::stride), account)?
+            self.read(&call, &extents, lockstep.map(Lockstep::turns), account)?
         };
         lockstep.inspect(|it| it.note_taken(&call, was_kept));
         let mut tiles = tiles.await?;
@@ -163,35 +163,32 @@ impl Supply {
         Some(self.open.lock().of_passes.get(&brick)?.upgrade()?.contents().clone())
     }
 
-    /// Queues the reading of a stretch, unless it is in the cache. Without a `stride` it does so at once.
+    /// Queues the reading of a stretch, unless it is in the cache. Without `turns` it does so at once.
     fn read(
         &self,
         call: &GetStretch,
         extents: &Extents,
-        stride: Option<Arc<Stride>>,
+        turns: Option<Arc<ShardTurns>>,
         account: &Account,
     ) -> Result<Tiles> {
         let (stretch, store) = (extents.stretch(&call.stretch.tiles, account)?, &self.local.store);
         let bytes = stretch.memory_bytes();
-        Ok(self.local.stretches.get(call, bytes, || match stride {
+        Ok(self.local.stretches.get(call, bytes, || match turns {
             None => store.read_stretch(stretch).boxed(),
-            Some(stride) => {
+            Some(turns) => {
                 let store = store.clone();
                 let reading = async move { store.read_stretch(stretch).await };
-                spawn(async move { stride.in_turn(reading).await }).boxed()
+                spawn(async move { turns.in_turn(reading).await }).boxed()
             }
         }))
     }
 
     /// Starts to fetch or rebuild a stretch that this node lacks, unless it is in the cache.
     fn rebuild(&self, call: &GetStretch, errand: &Errand, account: &Account) -> Tiles {
-        let (Errand { replicas, dtype, tiling: part }, stretch) = (errand.clone(), &call.stretch);
-        let source = Source::new(&self.local, stretch.shard, &replicas, account).striped(true);
-        let (brick, tiles) = (Named::Entry(stretch.entry), stretch.tiles.clone());
+        let StretchName { shard, entry, tiles } = call.stretch.clone();
+        let wanted = (shard, Named::Entry(entry), tiles);
         let fetching =
-            async move { source.fetch(&TileRun { brick, dtype, part, tiles }, false).await };
-        let fetching =
-            fetching.map_ok(|sent| sent.into_iter().map(|it| it.cells.encoded).collect());
+            do_errand(self.local.clone(), wanted, errand.clone(), account.clone()).map_ok(encoded);
         self.local.stretches.get(call, STRETCH_BYTES, || spawn(fetching).boxed())
     }
 
@@ -289,6 +286,10 @@ impl Drop for Supply {
     fn drop(&mut self) {
         self.local.stretches.forget(self.run, |_, _| true);
     }
+}
+
+fn stored_bytes(tiles: &[Bytes]) -> u64 {
+    tiles.iter().map(|tile| tile.len() as u64).sum()
 }
 
 /// Runs some work on a task of its own, until its handle is dropped.

@@ -20,12 +20,12 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Lockstep, Supply, link::Turn};
+use super::{Lockstep, Supply, link::Turn, stored_bytes};
 use crate::{
     local::{Lag, Peers},
     source::{Source, TileRun},
     timeouts,
-    wire::{Errand, GetStretch, Need, StretchName},
+    wire::{GetStretch, Need, StretchName},
 };
 
 /// The nodes that rebuild one shard. Each must fetch the index of every row.
@@ -86,9 +86,10 @@ impl Sharers {
 
     /// Whether a source's stretches are likely to come from the holder of a shard in a stripe.
     pub(super) fn has_sound_holder(&self) -> bool {
+        let peers = &self.supply.local.peers;
         self.lockstep.as_ref().is_some_and(|it| {
-            self.is_sound(&it.holder, timeouts::CALL_SILENCE)
-                || it.awaits_holder() && !self.supply.local.peers.is_slow(it.holder.id)
+            self.is_sound(peers, &it.holder, timeouts::CALL_SILENCE)
+                || it.awaits_holder() && !peers.is_slow(it.holder.id)
         })
     }
 
@@ -97,11 +98,7 @@ impl Sharers {
         self.lockstep.as_ref().map_or_else(replicas, |it| it.sharers.clone())
     }
 
-    fn is_sound(&self, node: &Peer, silence: Duration) -> bool {
-        self.is_sound_to(&self.supply.local.peers, node, silence)
-    }
-
-    fn is_sound_to(&self, peers: &Peers, node: &Peer, silence: Duration) -> bool {
+    fn is_sound(&self, peers: &Peers, node: &Peer, silence: Duration) -> bool {
         !peers.is_slow(node.id)
             && (node == self.supply.local.me() || !peers.is_silent(node, silence))
     }
@@ -153,12 +150,8 @@ impl Wanted {
     }
 
     /// Those of some nodes that are sound, from the one to which the stretch is dealt.
-    fn in_turn(&self, nodes: Vec<Peer>) -> Vec<Peer> {
-        self.in_turn_to(&self.source.local.peers, nodes)
-    }
-
-    fn in_turn_to(&self, peers: &Peers, mut nodes: Vec<Peer>) -> Vec<Peer> {
-        nodes.retain(|node| self.sharers.is_sound_to(peers, node, timeouts::HEDGE_SILENCE));
+    fn in_turn(&self, peers: &Peers, mut nodes: Vec<Peer>) -> Vec<Peer> {
+        nodes.retain(|node| self.sharers.is_sound(peers, node, timeouts::HEDGE_SILENCE));
         nodes.sort_by_key(|node| node.id);
         let first = self.turn % nodes.len().max(1);
         nodes.rotate_left(first);
@@ -187,11 +180,11 @@ impl Wanted {
         while self.sharers.has_sound_holder() {
             let patience = 2 * timeouts::SLOW_READ;
             let asking = ask(&self.source, holder, call.clone(), timeouts::CALL_SILENCE, patience);
-            let stride = lockstep.stride();
+            let turns = lockstep.turns();
             let reply = tokio::select! {
                 biased;
                 () = local.peers.slowness(holder.id) => return None,
-                reply = stride.in_turn(asking) => reply,
+                reply = turns.in_turn(asking) => reply,
             };
             if !lockstep.note_reply(reply.is_ok()) {
                 return reply.ok();
@@ -204,7 +197,7 @@ impl Wanted {
     /// Takes it from the worker to which it is dealt, unless this node's disk comes to it first.
     async fn share(&self, own: &Extents) -> Option<Vec<Bytes>> {
         let (supply, local) = (&self.sharers.supply, &self.source.local);
-        let dealt = self.in_turn(self.sharers.nodes.to_vec()).into_iter().next();
+        let dealt = self.in_turn(&local.peers, self.sharers.nodes.to_vec()).into_iter().next();
         let Some(supplier) = dealt.filter(|node| node != local.me()) else {
             return self.read(own, self.sharers.ids(), ()).await;
         };
@@ -244,7 +237,7 @@ impl Wanted {
         let link = supply.link.clone();
         let taking = tokio::spawn(async move {
             let tiles = ask(&source, &supplier, call, silence, patience).await.ok()?;
-            link.note_spared(tiles.iter().map(|tile| tile.len() as u64).sum());
+            link.note_spared(stored_bytes(&tiles));
             count(&source, Some(turn), Counter::SharedBytesSent, &tiles);
             Some(tiles)
         });
@@ -261,9 +254,10 @@ impl Wanted {
         let (nodes, replicas) = (&sharers.supply.nodes, source.replicas());
         // Replicas that have copies mostly read them for themselves.
         let others = if sharers.must_share(source) { sharers.ids() } else { Vec::new() };
-        let (peers, mut lenders) = (&source.local.peers, self.in_turn(replicas.clone()));
+        let peers = &source.local.peers;
+        let mut lenders = self.in_turn(peers, replicas.clone());
         if lenders.is_empty() && source.rebuilder.is_none() {
-            lenders = self.in_turn_to(&peers.patient(), replicas.clone());
+            lenders = self.in_turn(&peers.patient(), replicas.clone());
         }
         if others.is_empty() {
             // Each lender then gives in proportion to its speed.
@@ -281,9 +275,8 @@ impl Wanted {
         // Rebuilding takes in a whole stripe's bytes, so it is dealt out among many nodes.
         let ring = nodes.iter().cycle().skip(source.shard.index as usize % nodes.len().max(1));
         let proxies = ring.take(PROXIES.min(nodes.len())).filter(|node| !replicas.contains(node));
-        let proxy = self.in_turn(proxies.cloned().collect()).into_iter().next()?;
-        let errand = Some(Errand { replicas, dtype: run.dtype, tiling: run.part.clone() });
-        let call = GetStretch { errand, ..self.call(others) };
+        let proxy = self.in_turn(peers, proxies.cloned().collect()).into_iter().next()?;
+        let call = GetStretch { errand: run.errand(replicas), ..self.call(others) };
         self.ask_in_turn(&proxy, call, 2 * timeouts::SLOW_READ).await.ok()
     }
 
@@ -302,11 +295,8 @@ impl Wanted {
             None => Some(supply.link.turn_for_lacking(supplier.id, self.run.most_bytes()).await),
             Some(_) => None,
         };
-        if !self.sharers.is_sound_to(
-            &source.local.peers.patient(),
-            supplier,
-            timeouts::HEDGE_SILENCE,
-        ) {
+        if !self.sharers.is_sound(&source.local.peers.patient(), supplier, timeouts::HEDGE_SILENCE)
+        {
             return Err(Miss::Failed);
         }
         let tiles = ask(source, supplier, call, timeouts::HEDGE_SILENCE, patience).await?;
@@ -341,7 +331,7 @@ async fn ask(
 
 /// Counts the tiles that have come in a turn.
 fn count(source: &Source, turn: Option<Turn>, counter: Counter, tiles: &[Bytes]) {
-    let bytes = tiles.iter().map(|tile| tile.len() as u64).sum();
+    let bytes = stored_bytes(tiles);
     source.account.add(counter, bytes);
     if let Some(mut turn) = turn {
         turn.brought = Some(bytes);

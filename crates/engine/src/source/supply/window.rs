@@ -14,7 +14,7 @@ use halocline_store::{Entry, Extents};
 use super::{sharers::Wanted, spawn};
 use crate::{
     local::{PRODUCER_BYTES, Reservation},
-    source::{Source, TileRun, run_length},
+    source::{Source, TileRun, run::encoded, run_length},
     wire::{STRETCH_BYTES, StretchName},
 };
 
@@ -37,7 +37,7 @@ pub struct Window {
     entry: Entry,
     /// This node's copy.
     own: Option<Arc<Extents>>,
-    /// Whether it may be shared with the other sharers, as long as that pays.
+    /// Whether it may be shared with other workers, as long as that pays.
     is_cold: bool,
     /// Whether it stops once it would read alone, since reading tile by tile is cheaper then.
     may_give_way: bool,
@@ -127,10 +127,7 @@ impl Window {
 
     /// Asks for as many more stretches as there is room for. It needs the async runtime.
     pub fn fill(&mut self) {
-        let (is_alone, sharers) = (
-            self.own.is_some() && !self.source.is_shared(self.is_cold),
-            self.source.sharers.clone(),
-        );
+        let (is_alone, sharers) = (self.is_alone(), self.source.sharers.clone());
         self.has_given_way |= is_alone && self.may_give_way;
         if !self.has_more() {
             return;
@@ -192,7 +189,11 @@ impl Window {
         nth: usize,
     ) -> BoxFuture<'static, Option<Vec<Bytes>>> {
         self.turn += nth;
-        self.ask(run, self.own.is_some() && !self.source.is_shared(self.is_cold))
+        self.ask(run, self.is_alone())
+    }
+
+    fn is_alone(&self) -> bool {
+        self.own.is_some() && !self.source.is_shared(self.is_cold)
     }
 
     fn bytes(&self, run: &TileRun) -> u64 {
@@ -211,8 +212,7 @@ impl Window {
             return spawn(async move {
                 let (local, priority) = (&source.local, source.account.priority());
                 let _turn = local.peers.throttle.turn(local.workers(), priority).await;
-                let sent = source.fetch(&run, false).await.ok()?;
-                Some(sent.into_iter().map(|tile| tile.cells.encoded).collect())
+                source.fetch(&run, false).await.ok().map(encoded)
             })
             .boxed();
         };
@@ -225,8 +225,7 @@ impl Window {
             }
             let Wanted { source, run, own, .. } = wanted;
             let is_held = source.is_held || own.is_some();
-            let sent = Box::pin(source.held(is_held).read_stored(&run, false, |it| it)).await;
-            Some(sent.ok()?.into_iter().map(|tile| tile.cells.encoded).collect())
+            Box::pin(source.held(is_held).read_stored(&run, false, encoded)).await.ok()
         })
         .boxed()
     }

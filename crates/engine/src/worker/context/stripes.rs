@@ -6,7 +6,7 @@ use halocline_core::{NodeId, Placement, Result};
 
 use crate::{
     local::LocalNode,
-    source::{Lockstep, Sharers, Slot, Stride, Supply, Turns},
+    source::{Lockstep, ShardTurns, Sharers, Slot, Supply, Turns},
     wire::StripePlan,
 };
 
@@ -40,9 +40,9 @@ impl Stripes {
                 } else {
                     continue;
                 };
-                let stride = Stride::new(turns, bytes);
+                let turns = ShardTurns::new(turns, bytes);
                 let lockstep =
-                    holder.map(|it| Lockstep::new(it, &plan.takers(place), plan.slots, stride));
+                    holder.map(|it| Lockstep::new(it, &plan.takers(place), plan.slots, turns));
                 stripes.locksteps.extend(lockstep.map(|it| (index, it.into())));
             }
         }

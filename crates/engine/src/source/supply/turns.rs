@@ -10,6 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+use super::stored_bytes;
 use crate::local::Line;
 
 /// A run's turns at this node's disk, or at its link.
@@ -19,7 +20,7 @@ pub struct Turns {
 }
 
 /// One shard's way through them.
-pub struct Stride {
+pub struct ShardTurns {
     turns: Arc<Turns>,
     /// The size of its source.
     bytes: u64,
@@ -43,7 +44,7 @@ impl Turns {
     }
 }
 
-impl Stride {
+impl ShardTurns {
     pub fn new(turns: &Arc<Turns>, bytes: u64) -> Self {
         Self { turns: turns.clone(), bytes, queue: Semaphore::new(1), progress: Mutex::default() }
     }
@@ -61,7 +62,7 @@ impl Stride {
         let mut progress = self.progress.lock();
         progress.begun -= u64::from(tiles.is_err());
         progress.ended += u64::from(tiles.is_ok());
-        progress.bytes += tiles.iter().flatten().map(|tile| tile.len() as u64).sum::<u64>();
+        progress.bytes += tiles.as_deref().map_or(0, stored_bytes);
         tiles
     }
 
@@ -85,12 +86,12 @@ mod tests {
     async fn shards_of_different_sizes_end_together_and_waste_no_turn() {
         let (turns, start) = (Turns::new(3), Instant::now());
         let end_of = async |(stretches, bytes): (usize, usize)| {
-            let stride = Stride::new(&turns, (stretches * bytes) as u64);
+            let turns = ShardTurns::new(&turns, (stretches * bytes) as u64);
             let moving = async || {
                 sleep(Duration::from_secs(1)).await;
                 Ok::<_, ()>(vec![vec![0; bytes].into()])
             };
-            stream::iter(0..stretches).map(|_| stride.in_turn(moving())).buffered(4).count().await;
+            stream::iter(0..stretches).map(|_| turns.in_turn(moving())).buffered(4).count().await;
             start.elapsed().as_secs()
         };
         let ends = join_all([(30, 100), (90, 20), (180, 50)].map(&end_of)).await;
