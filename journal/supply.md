@@ -63,7 +63,7 @@ It has not been timed on real processes.
 The cache is now [in the ledger](ledger.md#making-it-a-bound), and checks read stretches too, which deleted the platform's own prefetching and its lending of cores. **`GetTiles` was not merged with `GetStretch`, and the lines hardly fell.**
 The files that had 5,700 lines in 7232c914 had 6,343 before this change and 6,276 after it and the work beside it, with their tests.
 The 5,700 left out tests. Counted that way, the same files had 5,707 lines and now have about 6,230, so **the target of fewer lines is missed.**
-Those for sources went from 3,817 to about 3,970, and those for halos, rims and tables from 1,890 to 2,260. Loads, margins and crowds of readers add 450 in files of their own.
+Those for sources went from 3,817 to about 3,970, and those for halos, rims and tables from 1,890 to about 2,250. Loads, margins and crowds of readers add 450 in files of their own.
 A search found no dead code and about 20 repeated lines. The rest can go only with a mechanism: the second window, the second proxy or the cache of lent tiles (`source/lent.rs`).
 
 A client's read has no index, and wants each tile's hash and box, cut to its cells. A pass has the index, and wants bare bytes that are kept for its voters. One call would need the fields and the replies of both, or a further round trip for every read.

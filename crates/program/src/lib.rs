@@ -1,4 +1,4 @@
-//! The programs that users' functions are translated into. `docs/operations/programs.md` defines them.
+//! The programs that users' functions are translated into. `docs/internals/programs.md` defines them.
 //!
 //! [`Program::verify`] checks a program's JSON, and turns it into instructions. An [`Interpreter`]
 //! runs those for up to 256 lines at once, each in a *lane* of its own.

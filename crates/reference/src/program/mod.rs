@@ -1,4 +1,4 @@
-//! Users' programs, as `docs/operations/programs.md` defines them: one line at a time, straight
+//! Users' programs, as `docs/internals/programs.md` defines them: one line at a time, straight
 //! from the JSON. It trusts that a program is well formed.
 
 mod expressions;
