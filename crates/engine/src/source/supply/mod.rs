@@ -53,6 +53,9 @@ const OPEN_BRICKS: usize = 32;
 /// The most bricks of which a run remembers that it has passed them.
 const PASSED_BRICKS: usize = 4096;
 
+/// While the cores are the limit, a run keeps its [backlog](Load::backlog) at a disk this long.
+const LONE_BACKLOG: f64 = 4.0;
+
 /// A brick in a shard.
 type BrickName = (ShardId, Entry);
 
@@ -69,8 +72,8 @@ pub struct Supply {
     link: Link,
     /// What the disks had moved when the run began.
     disk_bytes_before: u64,
-    /// By disk, the queues of those that wait for it to have time to spare, and to be idle.
-    disk_queues: Vec<[sync::Mutex<()>; 2]>,
+    /// By disk, the queues of those that wait for it to have time to spare, to be idle, and to be the limit.
+    disk_queues: Vec<[sync::Mutex<()>; 3]>,
 }
 
 /// Opening a brick waits for the disk's whole queue, so it is done once for many stretches.
@@ -249,15 +252,28 @@ impl Supply {
         self.local.settings.sharing != Sharing::Always && self.thrift.is_disk_fast()
     }
 
-    /// Whether the disks hold work up just now, and the link can relieve them.
-    fn is_taking_useful(&self) -> bool {
-        let is_disk_bound = self.local.store.load().borrow().is_disk_bound();
+    /// Whether the link can relieve the disks.
+    fn is_link_useful(&self) -> bool {
+        let platform = &self.local.platform;
+        let inflow = || platform.network.inflows().values().map(|it| it.rate).sum();
         self.local.settings.sharing == Sharing::Always
-            || (is_disk_bound
-                && !self.thrift.is_link_slow(&self.link)
-                && !self.link.is_better_left(
-                    self.local.platform.disk_meter.load().bytes - self.disk_bytes_before,
-                ))
+            || (!self.thrift.is_link_slow(&self.link, inflow)
+                && !self
+                    .link
+                    .is_better_left(platform.disk_meter.load().bytes - self.disk_bytes_before))
+    }
+
+    /// Waits until the disks hold work up. If one runs short of work before that, the error is as from
+    /// [`Self::spare_time`]. As a run starts they hold up nothing, and its first bricks would all be read alone.
+    async fn until_disk_bound(&self, disk: usize, job: u64) -> Result<(), MutexGuard<'_, ()>> {
+        let (mut load, is_forced) =
+            (self.local.store.load(), self.local.settings.sharing == Sharing::Always);
+        if is_forced || load.borrow().is_disk_bound() {
+            return Ok(());
+        }
+        let first = self.disk_queues[disk][2].lock().await;
+        drop(load.wait_for(|it| it.is_disk_bound() || it.backlog(job, disk) < LONE_BACKLOG).await);
+        if load.borrow().is_disk_bound() { Ok(()) } else { Err(first) }
     }
 
     /// Waits until a disk is running out of work, or with `until_idle` has none. Queue a read before

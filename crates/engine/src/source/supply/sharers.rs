@@ -201,10 +201,14 @@ impl Wanted {
         let Some(supplier) = dealt.filter(|node| node != local.me()) else {
             return self.read(own, self.sharers.ids(), ()).await;
         };
-        if !supply.is_taking_useful() || local.stretches.has(&self.name) {
+        if !supply.is_link_useful() || local.stretches.has(&self.name) {
             return self.read(own, Vec::new(), ()).await;
         }
-        match self.take(supplier, local.store.disk_of(own)).await {
+        let disk = local.store.disk_of(own);
+        if let Err(first) = supply.until_disk_bound(disk, self.source.account.share.job).await {
+            return self.read(own, Vec::new(), first).await;
+        }
+        match self.take(supplier, disk).await {
             Ok(tiles) => Some(tiles),
             Err(first) => self.read(own, Vec::new(), first).await,
         }

@@ -69,12 +69,13 @@ impl Thrift {
         is_fast
     }
 
-    /// Whether a link has lately been too slow to be worth using.
-    pub fn is_link_slow(&self, link: &Link) -> bool {
+    /// Whether a link has lately been too slow to be worth using. One that halos have filled brings
+    /// few stretches, so its whole `inflow` counts too.
+    pub fn is_link_slow(&self, link: &Link, inflow: impl FnOnce() -> f64) -> bool {
         let mut state = self.state.lock();
         if let Some(FullUse { time, bytes }) = link.sample(LINK_SAMPLE) {
             let before = state.best_link_rate;
-            let best = before.unwrap_or(0.0).max(bytes as f64 / time.as_secs_f64());
+            let best = before.unwrap_or(0.0).max(bytes as f64 / time.as_secs_f64()).max(inflow());
             if before.is_some() && best < LEAST_LINK_PART * state.disk_rate {
                 state.link_rests_until = Instant::now() + LINK_REST;
             }
