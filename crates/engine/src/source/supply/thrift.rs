@@ -22,6 +22,7 @@ use super::link::{FullUse, Link};
 /// Disks that move more bytes a second than this for each core are fast, until they fall to half of it.
 const FAST_RATE_A_CORE: f64 = 75e6;
 /// The disks' rate is measured again once they have moved so many bytes, or been busy for so long.
+/// Fast ones get the whole time, since they move those bytes in less than any one pause.
 const DISK_SAMPLE: (u64, Duration) = (8 << 20, Duration::from_millis(500));
 /// A run that goes through fewer bytes of cells than this on a node is short.
 const SHORT_RUN_BYTES: u64 = 256 << 20;
@@ -100,7 +101,8 @@ impl State {
     /// Ends the sample if it is long enough, and says whether the last one was fast.
     fn sample_disk(&mut self, load: DiskLoad, fast_rate: f64) -> bool {
         let (bytes, busy) = (load.bytes - self.sampled.bytes, load.busy - self.sampled.busy);
-        if !busy.is_zero() && (bytes >= DISK_SAMPLE.0 || busy >= DISK_SAMPLE.1) {
+        let has_enough = bytes >= DISK_SAMPLE.0 && !self.is_disk_fast;
+        if !busy.is_zero() && (has_enough || busy >= DISK_SAMPLE.1) {
             (self.sampled, self.disk_rate) = (load, bytes as f64 / busy.as_secs_f64());
             let least = if self.is_disk_fast { fast_rate / 2.0 } else { fast_rate };
             self.is_disk_fast = self.disk_rate >= least;
@@ -133,7 +135,8 @@ mod tests {
         assert!(!after(1 << 20, 1), "a burst is no sample");
         assert!(!after(40_000_000, 1000));
         assert!(after(200_000_000, 1000));
-        assert!(after(100_000_000, 1000));
+        assert!(after(10_000_000, 200), "nor is a pause");
+        assert!(after(100_000_000, 800));
         assert!(!after(40_000_000, 1000));
     }
 }

@@ -128,6 +128,7 @@ impl Window {
     /// Asks for as many more stretches as there is room for. It needs the async runtime.
     pub fn fill(&mut self) {
         let (is_alone, sharers) = (self.is_alone(), self.source.sharers.clone());
+        sharers.iter().for_each(|sharers| sharers.supply.preload_if_fast());
         self.has_given_way |= is_alone && self.may_give_way;
         if !self.has_more() {
             return;
@@ -138,7 +139,6 @@ impl Window {
             Some(sharers) if !sharers.has_sound_holder() => MOST_STRETCHES,
             _ => self.reserved.1,
         };
-        sharers.inspect(|sharers| sharers.supply.preload_if_fast());
         while !self.unasked.is_empty() && self.coming.len() < most {
             let (runs, bytes) = self.next_runs(if joins { LONE_READS.0 } else { 0 });
             let held = self.coming.iter().filter(|it| it.room.is_none());
