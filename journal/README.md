@@ -168,6 +168,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [An independent check of functions](functions-check.md) | The translator had wrong answers, and the nodes came to no harm |
 | [An independent check of analysts' steps](analysts-check.md) | 48 of 54 published functions ran, and no cell was wrong on random grids and reductions |
 | [Revised rows, shared work, rims and cascades](revisions-and-cascades-check.md) | No wrong cell or loss, and a long chain that exceeds the least `--memory` |
+| [The last check of 0.6.0](last-check.md) | No wrong cell or loss, three tests that asserted less, and one untrue promise |
 | [Running functions](running-functions.md) | Interpret 256 lines at once, and count every limit by line |
 | [Matrix products](matrix-products.md) | A kernel of our own with one order of additions, and blocks that reductions add up |
 | [Targets](targets.md) | Each target, and how far it is met |
