@@ -295,3 +295,7 @@ There is almost no tail. A cumsum takes as long as a smoothing, which writes twi
 
 **The question.** Slow disks keep their work, and the job takes 1.7 to 2.0 times its median machine. Which of the forecast's bars holds relief back, and does any setting end near twice the limit?
 Would a mean be quicker if no vote moved? The rig has neither these machines' costs nor their noise. 120 machines with the same bytes each should show it, with a build that reads the bars from a file at each job.
+
+## The last table
+
+**The question.** How do all five jobs compare with 0.5.0's on the same 300 machines, three times each in turn? Does the bad hour hold at that size? And on the 500 machines that can be had, does a job still scale, and can one of over 2^24 bricks run?
