@@ -23,7 +23,9 @@ const TOLERANCE: f64 = 0.25;
 const AIM: f64 = 0.3;
 /// At most this part of all the passes moves, or else those of so many nodes. More would slow the nodes
 /// that lend and borrow until they were late too.
-const MOST_MOVED: (f64, f64) = (0.02, 2.0);
+const MOST_MOVED: (f64, f64) = (0.006, 2.0);
+/// The part that may move for nodes that would double the stage.
+const MOST_MOVED_IN_NEED: f64 = 0.02;
 /// Nodes are compared once the median one has made so many passes.
 const LEAST_PASSES: f64 = 8.0;
 /// A late node must be slower than usual too. After one pass, chance may make it seem so by this
@@ -72,8 +74,12 @@ impl Backlogs {
             parts.filter(|&(_, part)| part > 0.0)
         };
         let mut end = usual_left + AIM * margin;
-        let most = MOST_MOVED.1.max(MOST_MOVED.0 * self.nodes.len() as f64);
-        while parts(end).map(|(_, part)| part).sum::<f64>() > most {
+        let doubled = age.as_secs_f64() + 2.0 * usual_left;
+        let most = |end: f64| {
+            let part = if end < doubled { MOST_MOVED.0 } else { MOST_MOVED_IN_NEED };
+            MOST_MOVED.1.max(part * self.nodes.len() as f64)
+        };
+        while parts(end).map(|(_, part)| part).sum::<f64>() > most(end) {
             end *= 1.05;
         }
         self.late = parts(end).map(|(node, part)| (node, (256.0 * part) as u8)).collect();
@@ -104,6 +110,12 @@ mod tests {
     fn a_node_gives_up_only_the_part_that_it_is_late_by() {
         let parts = parts(&[1.5, 3.0, 100.0, 1.2]);
         assert_eq!(Vec::from_iter(parts.iter().map(|it| (it * 10.0).round())), [3.0, 6.0, 10.0]);
+    }
+
+    #[test]
+    fn little_moves_for_nodes_that_are_not_very_late() {
+        assert!(parts(&[1.8; 30]).iter().sum::<f64>() < 2.2);
+        assert!(parts(&[20.0; 6]).iter().all(|&part| part > 0.85));
     }
 
     #[test]
