@@ -85,10 +85,6 @@ struct Polling<'a> {
     wants_first_reports: bool,
 }
 
-/// Each assignment that replaces another puts a report off, but by no more than this many holds in all.
-/// Among hundreds of workers, one or another is always becoming slow, which is news for all the rest.
-const MOST_HOLDS: u32 = 3;
-
 /// How the polling of one worker stands.
 #[derive(Default)]
 struct Poll {
@@ -99,8 +95,6 @@ struct Poll {
     is_done: bool,
     /// Counts the assignments sent to it. The answer to any but the last is ignored.
     serial: u64,
-    /// When it must report at the latest, however often its assignment is replaced.
-    due: Option<Instant>,
     /// Whether a long setup is on its way to it. New tasks wait for that, and do not replace it.
     awaits_setup: bool,
 }
@@ -363,7 +357,7 @@ impl Polling<'_> {
     fn hear(&mut self, peer: &Peer, heard: Heard) -> Result<(), Halt> {
         let StageDriver { local, costs, .. } = &mut self.driver;
         let poll = self.polls.entry(peer.id).or_default();
-        (poll.awaits_setup, poll.due) = (false, None);
+        poll.awaits_setup = false;
         match heard {
             Heard::Report(mut report) => {
                 report.presence = report.presence.asked_after(self.stamp);
@@ -404,8 +398,6 @@ impl Polling<'_> {
         for peer in group {
             let poll = self.polls.entry(peer.id).or_default();
             poll.serial += 1;
-            let due = *poll.due.get_or_insert(now + pause + MOST_HOLDS * hold);
-            let hold = hold.min(due - (now + pause));
             // A node that seems down answers at once to show that it is not. So does one that has
             // finished, or it would delay the receipts of the rest of its group.
             let must_answer_at_once = is_roll_call
