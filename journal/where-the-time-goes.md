@@ -296,6 +296,41 @@ There is almost no tail. A cumsum takes as long as a smoothing, which writes twi
 **The question.** Slow disks keep their work, and the job takes 1.7 to 2.0 times its median machine. Which of the forecast's bars holds relief back, and does any setting end near twice the limit?
 Would a mean be quicker if no vote moved? The rig has neither these machines' costs nor their noise. 120 machines with the same bytes each should show it, with a build that reads the bars from a file at each job.
 
+**The answer.** No setting comes near twice the limit, which is 6.5 s. **Relief is worth about a tenth, because a borrowed shard takes almost as long as the whole job does on the median machine.** The bars were left as they are.
+
+The engine was c0a830c6's, and the map was 1280 x 4800. Settings took turns in three series. Every run was cold, and about 0.03% to 0.15% of each output was compared, if the sample had any cells. All of that was exact.
+
+| Series | A cumsum's setting | Seconds | The median machine | GB sent |
+|---|---|---|---|---|
+| 1 | No relief | 9.5, 9.0, 7.9, 8.9 | 4.3 to 4.7 | 2 |
+| 1 | Twice the tolerance | 8.7, 8.7, 8.0, 7.7 | 4.5 to 4.9 | 5 to 11 |
+| 1 | **As it is** | 8.3, 8.1, 8.1, 8.6 | 4.7 to 5.2 | 7 to 14 |
+| 1 | Eager: all three of the next | 7.9, 7.6, 7.5, 7.4 | 5.2 to 5.4 | 17 to 19 |
+| 2 | Earlier, and on less evidence | 9.7, 8.1, 7.8 | 4.8 to 6.4 | 7 to 17 |
+| 2 | Busy links are taken to be quicker | 8.7, 7.4, 8.1 | 5.4 to 6.0 | 15 to 21 |
+| 2 | Scatter counts for less | 9.1, 7.6, 9.1 | 4.9 or less | 7 to 9 |
+| 2 | More eager still | 8.6, 8.9, 9.1 | 6.2 to 6.8 | 31 to 36 |
+| 3 | **As it is,** the first just after a restart | 10.6, 8.6, 7.3, 8.3, 7.3 | 4.7 to 6.6 | 6 to 17 |
+| 3 | With a deadline for reports | 7.5, 7.9, 8.0, 8.4, 7.7 | 4.7 to 5.0 | 6 to 11 |
+| 3 | That, and eager | 7.6, 7.3, 7.8, 7.8, 7.7 | 4.8 to 5.7 | 7 to 20 |
+
+- **The guess that relief came too late was wrong.** In a logged run the first substitutes were named at 1.4 s. But a shard of 290 MB then took 3.6 to 4.9 s to borrow, where it took under 2 s once the machines were idle.
+  So no early move could end before about 6 s. The slowest disks had half the usual speed, and would have had to give up ten shards each, through the links of their few partners.
+- Each second that relief takes off the tail adds about half a second to the median machine, and beyond 20 GB it adds more than it takes.
+- The eager setting gains about 0.5 s. It lowers just those bars that [keep equal nodes from moving work](scheduler.md#asking-for-evidence), so it was not taken.
+- **Reports were up to a second old.** Each node that becomes slow is announced to all, which replaces their open polls. A deadline that a replaced poll keeps (003bf1a6) changed nothing that could be told from the noise, and was taken out.
+  It also moved two of the simulator's figures past their limits. Those are chaotic: the mean on unlike nodes takes 8.7 to 9.8 s as the speeds are shuffled or any constant is nudged, and its test's limit is 8.94. Seventeen settings of those constants all had that range.
+
+**A mean is quickest if a few votes move.** These took turns too.
+
+| What may move | Seconds | Reading: the median machine | GB sent |
+|---|---|---|---|
+| Nothing | 8.6, 6.5, 6.3 | 2.9 to 3.4 | 2 |
+| 0.6% of the votes, with twice the tolerance | 6.1, 5.9, 6.0 | 3.4 to 3.7 | 10 to 11 |
+| 2%, as before | 6.6, 7.5, 6.6 | 4.3 to 4.6 | 20 to 21 |
+
+The bound is now 0.6%, or two nodes' worth if that is more, and stays 2% for nodes that would double the job. The tolerance is unchanged, so exactly that rule was first timed in the last table.
+
 ## The last table
 
 **The question.** How do all five jobs compare with 0.5.0's on the same 300 machines, three times each in turn? Does the bad hour hold at that size? And on the 500 machines that can be had, does a job still scale, and can one of over 2^24 bricks run?
