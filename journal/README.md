@@ -43,7 +43,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Threads for messages and for the catalog](catalog-threads.md) | Two runtimes, so that cells cannot delay Raft |
 | [One ledger of memory](ledger.md) | Ceilings in the order of waiting, and a default from the machine |
 | [Direct reads, and long turns](direct-reads.md) | Reads in stored order, one choice of the cache for a run, and what each brick costs |
-| [Nodes with many cores](large-servers.md) | No pin behind the page cache, and a queue that does not grow with the memory |
+| [Nodes with many cores](large-servers.md) | No pin behind the page cache, a bounded queue, and what stands between the data path and its targets |
 | [The CPU of one voter](dense-tiles.md) | Short cuts for open sea, sweeps of four rows, and fewer wake-ups |
 | [Pooled buffers and uncopied replies](uncopied-replies.md) | A third of the system calls, and little less CPU |
 | [What the allocator keeps](memory.md) | Nothing, once a node nears its limit |

@@ -289,7 +289,7 @@ The source was 20000 x 512 x 960 cells in 200,000 chunks, or 39 GB. The build wa
 | smooth | 20.0, 21.9, 18.6 | 9.9, 9.7, 9.2 | 10.9 to 12.7; 5.3 to 5.7 | 8.1 / 9.5 / 9.6 |
 | mean | 12.9, 12.0 | 4.6, 4.8 | 5.5 to 6.2; 2.8 | 3.1 / 4.4 / 4.6, for reading |
 
-There is almost no tail. A cumsum takes as long as a smoothing, which writes twice as much, and uses three times the CPU for a GiB that it uses on two cores. It is the next thing to profile.
+There is almost no tail. A cumsum takes as long as a smoothing, which writes twice as much, and uses three times the CPU for a GiB that it uses on two cores. [Both causes](large-servers.md) were found later.
 
 ## When to relieve
 
