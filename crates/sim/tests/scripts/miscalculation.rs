@@ -21,7 +21,7 @@ use halocline_reference::{Calendar, Coordinate};
 use halocline_sim::{Cluster, Setup, miscalculate, suspects};
 use serde_json::{Value, json};
 
-use crate::{SECOND, chain, committed, cumsum, derive, noise, play, rot::bricks};
+use crate::{SECOND, chain, committed, cumsum, derive, endings::record, noise, play, rot::bricks};
 
 fn sum() -> Value {
     json!([{"op": "sum", "dims": ["time"]}])
@@ -375,4 +375,38 @@ fn the_bricks_of_a_spoiled_attempt_go_once_the_job_has_committed() {
         let files = cluster.machines.iter().map(|it| crate::rot::bricks(it, output.cells).len());
         assert_eq!(files.sum::<usize>() as u64, 3 * job.stats.counts["bricks_total"]);
     });
+}
+
+/// The first total of a scan is far too large, and only the balance would check it.
+fn scan_from_a_huge_total(dtype: &str) {
+    let cluster = Cluster::new(few_bricks(0));
+    play(&cluster, async |client, source| {
+        let has_erred = Arc::new(AtomicBool::new(false));
+        for machine in &cluster.machines {
+            let has_erred = has_erred.clone();
+            machine.on_computed(move |what, bytes| {
+                if what == "total" && !has_erred.swap(true, Relaxed) {
+                    bytes[7] ^= 1;
+                }
+            });
+        }
+        let steps = json!([cumsum()[0], {"op": "astype", "dtype": dtype}]);
+        let job = client.derive(&source, &steps, "b").await.unwrap();
+        cluster.sleep(30 * SECOND).await;
+        let state = record(&cluster, job.id).await.state;
+        assert!(has_erred.load(Relaxed));
+        assert!(matches!(state, JobState::Committed(_)), "a sound job failed: {state:?}");
+        committed(client, job).await;
+    });
+}
+
+#[test]
+fn a_huge_total_is_caught_if_the_cells_that_follow_from_it_fit_their_type() {
+    scan_from_a_huge_total("int32");
+}
+
+#[test]
+#[should_panic(expected = "a sound job failed")]
+fn open_a_huge_total_fails_no_job_whose_cells_it_would_push_out_of_their_type() {
+    scan_from_a_huge_total("uint8");
 }

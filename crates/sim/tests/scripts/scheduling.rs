@@ -10,7 +10,7 @@ use fastrand::Rng;
 use halocline_catalog::{Job, JobState, Version};
 use halocline_engine::Striping;
 use halocline_reference::Array;
-use halocline_sim::{Client, Cluster, Setup, repaired};
+use halocline_sim::{Client, Cluster, Setup, repaired, settled};
 use serde_json::json;
 
 use crate::{
@@ -258,4 +258,35 @@ fn shards_come_back_from_substitutes_only_after_a_large_job() {
         cluster.sleep(30 * SECOND).await;
         assert!(is_back().await);
     });
+}
+
+/// The seconds of a cumsum on an array that substitutes made for two nodes, which have since returned.
+fn time_after_a_return(waits_for_the_move: bool) -> f64 {
+    let cluster = cluster(0);
+    let client = &Client::new(&cluster, Rng::with_seed(1));
+    cluster.run(async {
+        repaired(client).await;
+        let (source, spared) = (upload(client).await, voters(&cluster).await);
+        let absent = (0..NODES).filter(|node| !spared.contains(node)).take(2);
+        absent.for_each(|node| cluster.machines[node].crash());
+        client.entry.set(Some(spared[0]));
+        let job = client.derive(&source, &json!([{"op": "abs"}]), "c").await;
+        let (source, _) = committed(client, job.unwrap()).await;
+        (0..NODES).for_each(|node| set_speed(&cluster, node, 1.0));
+        boot_all(&cluster);
+        cluster.sleep(3 * SECOND).await;
+        assert!(locate(&cluster, &source).await.heirs.shards().next().is_some());
+        if waits_for_the_move {
+            settled(client).await;
+        }
+        let job = client.wait(&client.derive(&source, &cumsum(), "b").await.unwrap()).await;
+        (job.ended_ms.unwrap() - job.submitted_ms) as f64 / 1000.0
+    })
+}
+
+#[test]
+#[should_panic(expected = "it waited for the move")]
+fn open_a_job_on_an_array_that_is_moving_takes_under_twice_as_long() {
+    let [moving, settled] = [false, true].map(time_after_a_return);
+    assert!(moving < 2.0 * settled, "it waited for the move: {moving} s against {settled} s");
 }
