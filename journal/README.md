@@ -173,5 +173,6 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [Matrix products](matrix-products.md) | A kernel of our own with one order of additions, and blocks that reductions add up |
 | [Targets](targets.md) | Each target, and how far it is met |
 | [Old bugs, tried again](regressions.md) | One, about memory, had partly come back in 0.4.0, and is fixed |
+| [The known issues, checked](open-bugs.md) | Most suspected bugs were real, and one was worse than listed |
 | [Bugs](bugs/README.md) | A list of them all, and one file for each: who found it, its cause, its fix and its test |
 | [Peers](peers.md) | Dask, on one machine and on twelve |
