@@ -334,3 +334,94 @@ The bound is now 0.6%, or two nodes' worth if that is more, and stays 2% for nod
 ## The last table
 
 **The question.** How do all five jobs compare with 0.5.0's on the same 300 machines, three times each in turn? Does the bad hour hold at that size? And on the 500 machines that can be had, does a job still scale, and can one of over 2^24 bricks run?
+
+**The answer. A cumsum takes 2.5 times the limit, and not 2. Every job is two to three times as fast as in 0.5.0, where the aim was three.**
+
+The disks cannot hold both builds' sources and an output. So in each of three rounds, each build in turn generated the source with that round's seed, ran the five jobs, and purged it.
+Every run was cold. Every machine compared a sample with the reference, which came to 0.02% to 0.26% of each output, and all was exact. The limits use the first table's rates.
+The new build was f07c6883 with the bound on moved votes (ccf9c9c8). It also had two trials that were not kept: the deadline for reports, at three holds, and a longer wait before a stripe is dissolved, which no job with copies meets.
+
+| Job | The limit | 0.5.0's seconds | New | The median, in limits | As fast as 0.5.0, by medians |
+|---|---|---|---|---|---|
+| cumsum | 3.2 | 16.1, 15.7, 22.3 | 7.8, 8.1, 8.4 | **2.5** | 2.0 |
+| ffill | 4.5 | 19.4, 19.8, 34.1 | 9.3, 10.0, 10.2 | **2.2** | 2.0 |
+| cummax | 1.3 | 16.8, 13.2, 19.7 | 8.5, 7.2, 7.7 | 5.8 | 2.2 |
+| smooth | 4.4 | 35.5, 27.4, 55.6 | 17.5, 15.8, 16.9 | 3.9 | 2.1 |
+| mean | 1.2 | 24.4, 13.6, 27.2 | 8.2, 8.2, 7.3 | 6.7 | 3.0 |
+| Generating the source | | 14.7, 15.5, 17.7 | 20.9, 21.3, 21.1 | | **0.7** |
+
+0.5.0 took 5 limits for a cumsum on these machines, and 7 to 11 on those of the first table. Times below are half / 90% / last. Each cause describes the three last machines of all three rounds.
+
+| Job | Build | Took | Reading | Writing | Substitutes | GB sent | CPU s/GiB | Why the last were last |
+|---|---|---|---|---|---|---|---|---|
+| cumsum | 0.5.0 | 16.1 | 6.4 / 9.2 / 15.6 | 6.4 / 9.2 / 15.6 | 0 | 2 | 2.8 | The same, and fuller ones |
+| cumsum | 0.5.0 | 15.7 | 6.8 / 8.8 / 15.3 | 6.9 / 8.8 / 15.2 | 0 | 3 | 2.8 |  |
+| cumsum | 0.5.0 | 22.3 | 7.1 / 9.3 / 21.8 | 7.1 / 9.4 / 21.8 | 0 | 4 | 2.9 |  |
+| cumsum | New | 7.8 | 4.7 / 6.0 / 7.3 | 4.8 / 6.0 / 7.4 | 138 | 27 | 1.8 | Slower disks, 74% to 91% busy |
+| cumsum | New | 8.1 | 5.2 / 6.3 / 7.7 | 5.2 / 6.4 / 7.7 | 199 | 31 | 1.8 |  |
+| cumsum | New | 8.4 | 5.3 / 6.7 / 8.2 | 5.4 / 6.7 / 8.2 | 170 | 39 | 1.8 |  |
+| ffill | 0.5.0 | 19.4 | 7.8 / 11.3 / 18.7 | 7.8 / 11.3 / 18.9 | 0 | 11 | 2.8 | The same |
+| ffill | 0.5.0 | 19.8 | 9.0 / 12.2 / 19.2 | 9.1 / 12.3 / 19.3 | 0 | 21 | 2.9 |  |
+| ffill | 0.5.0 | 34.1 | 9.7 / 12.6 / 33.4 | 9.7 / 12.6 / 33.5 | 0 | 26 | 3.0 |  |
+| ffill | New | 9.3 | 6.6 / 8.0 / 8.9 | 6.8 / 8.0 / 8.9 | 207 | 57 | 2.0 | Slower disks, 85% to 98% busy |
+| ffill | New | 10.0 | 7.2 / 8.6 / 9.6 | 7.2 / 8.7 / 9.6 | 254 | 60 | 2.1 |  |
+| ffill | New | 10.2 | 7.2 / 8.5 / 9.8 | 7.2 / 8.6 / 9.9 | 195 | 51 | 2.0 |  |
+| cummax | 0.5.0 | 16.8 | 6.0 / 8.1 / 16.3 | 6.1 / 8.2 / 16.4 | 0 | 5 | 2.4 | Slower machines, whose hosts took their cores |
+| cummax | 0.5.0 | 13.2 | 4.9 / 6.7 / 12.8 | 5.0 / 6.8 / 12.9 | 0 | 2 | 2.0 |  |
+| cummax | 0.5.0 | 19.7 | 5.1 / 7.2 / 19.0 | 5.2 / 7.3 / 19.2 | 0 | 2 | 2.1 |  |
+| cummax | New | 8.5 | 4.4 / 6.2 / 8.1 | 4.9 / 6.2 / 8.1 | 575 | 51 | 1.7 | Slower disks, and lenders |
+| cummax | New | 7.2 | 4.4 / 5.7 / 6.9 | 4.5 / 5.7 / 6.9 | 311 | 52 | 1.6 |  |
+| cummax | New | 7.7 | 4.1 / 5.6 / 7.3 | 4.3 / 5.5 / 7.4 | 281 | 49 | 1.5 |  |
+| smooth | 0.5.0 | 35.5 | 15.6 / 23.6 / 34.8 | 15.6 / 22.9 / 34.9 | 13 | 106 | 5.8 | Slower machines |
+| smooth | 0.5.0 | 27.4 | 14.4 / 19.2 / 26.9 | 14.5 / 19.3 / 27.0 | 0 | 99 | 5.1 |  |
+| smooth | 0.5.0 | 55.6 | 14.7 / 19.0 / 54.6 | 14.8 / 19.2 / 54.8 | 0 | 99 | 5.3 |  |
+| smooth | New | 17.5 | 11.4 / 14.3 / 17.0 | 12.0 / 14.3 / 17.1 | 326 | 113 | 4.0 | Full cores, with lending or borrowing |
+| smooth | New | 15.8 | 10.3 / 13.4 / 15.4 | 10.9 / 13.7 / 15.4 | 117 | 79 | 3.8 |  |
+| smooth | New | 16.9 | 11.2 / 13.8 / 16.6 | 11.8 / 14.0 / 16.7 | 274 | 114 | 3.9 |  |
+| mean | 0.5.0 | 24.4 | 8.3 / 13.5 / 23.6 | 18.4 / 23.7 / 24.4 | 0 | 9 | 2.2 | Waiting: the last were mostly idle |
+| mean | 0.5.0 | 13.6 | 6.7 / 8.3 / 13.2 | 10.7 / 13.4 / 13.6 | 0 | 7 | 1.9 |  |
+| mean | 0.5.0 | 27.2 | 6.5 / 8.7 / 25.9 | 20.9 / 26.6 / 27.2 | 0 | 7 | 1.9 |  |
+| mean | New | 8.2 | 4.5 / 6.5 / 7.8 | 6.9 / 7.8 / 8.2 | 0 | 35 | 1.6 | Waiting for moved votes, with disks a third busy |
+| mean | New | 8.2 | 4.3 / 6.2 / 7.8 | 6.6 / 7.6 / 8.2 | 0 | 31 | 1.5 |  |
+| mean | New | 7.3 | 4.1 / 5.7 / 7.0 | 6.0 / 6.9 / 7.3 | 0 | 24 | 1.4 |  |
+
+These are the shares of all cores' time until 90% had finished, as means of the three rounds.
+
+| | Computing | Messages | Other threads | Tunnels and the kernel | Taken by the host | Idle | The disk was busy |
+|---|---|---|---|---|---|---|---|
+| cumsum, 0.5.0 | 36% | 7% | 13% | 7% | 2% | 35% | 51% |
+| cumsum, new | 36% | 6% | 9% | 10% | 3% | 34% | 65% |
+| ffill, 0.5.0 | 22% | 9% | 12% | 16% | 3% | 37% | 53% |
+| ffill, new | 28% | 7% | 10% | 12% | 3% | 40% | 70% |
+| cummax, 0.5.0 | 27% | 8% | 17% | 9% | 2% | 36% | 44% |
+| cummax, new | 30% | 8% | 13% | 16% | 4% | 30% | 49% |
+| smooth, 0.5.0 | 25% | 9% | 14% | 16% | 4% | 32% | 45% |
+| smooth, new | 31% | 9% | 12% | 17% | 6% | 25% | 50% |
+| mean, 0.5.0 | 9% | 5% | 6% | 7% | 1% | 73% | 16% |
+| mean, new | 22% | 12% | 5% | 14% | 3% | 45% | 34% |
+
+Only the new build ran what follows, on the last round's source.
+
+| | Measured | Aim |
+|---|---|---|
+| A cumsum with no fault | 8.8 s | |
+| Two machines killed at 3 s | 12.6 and 10.9 s, or **1.4 and 1.2 times** that. In the second, 2.6 s passed between the last write and the commit, which was not traced | 1.3 |
+| A cumsum over its median machine, in the four runs with no fault | 1.55 to 1.65 | 1.3 |
+| Small jobs alone, typical and slowest 1% | 0.50 and **6.0 s**. They began just after the two nodes had returned, and shards were probably still moving back. That was not checked | 1.15 s |
+| Small jobs beside a cumsum, which took 10.4 s | 0.66 and 2.1 s | 2.5 s |
+
+### What stands between this and the limit
+
+1. **Every byte is read three times and written three times.** That is 5.4 s of a usual disk for a cumsum, or 1.7 limits, and the median machine ends at 4.8 to 5.4 s. The limit assumes that half of the output is computed once and sent as parity.
+   [Parity that needs no network](local-parity.md) was modelled, and three votes need three readings on such links in any case. For a cummax and a mean, which write next to nothing, three readings alone are three limits.
+2. **The slowest disks have half the usual speed, and relief is bound by the links.** That is the other 3 s. [No setting of the scheduler shortens it](#when-to-relieve) by more than half a second.
+   A move would have to start in the middle of a shard, or an archive would have to be dealt by its disks' measured speeds.
+3. **A smoothing fills its cores,** of which a quarter or more go on messages and tunnels. It writes twice a cumsum's bytes, and its median machine takes 11 to 12 s.
+4. **A mean still moves too many votes.** With the lower bound it sends 24 to 35 GB where it sent 40 to 44, and is no faster than before. The 120 machines' best setting also had twice the tolerance, which the simulator's test of unlike nodes does not allow.
+5. **Generating an array is a third slower than in 0.5.0.** That began with patches, and was not traced.
+
+### Forty terabytes on twelve large servers
+
+**This is extrapolated.** Take twelve servers, each with 64 cores and eight drives that together move 24 GB/s, and cells that compress as the `ocean` field does.
+For a cumsum with copies, each reads 5.6 TB and writes 2.6 TB, which takes 340 s. At 1.8 CPU s/GiB the cores need 87 s if they scale perfectly, and 250 s at [the 35% that one node kept](large-servers.md) on 32 virtual cores.
+So such a job should take six to seven minutes, and be bound by the drives. The 100 s of the aim would need links fast enough for shared reading and parity, and 37 GB/s of them on each server.
