@@ -3,7 +3,7 @@
 A tester, a model that wrote none of the code, listed the promises, recorded what clients sent and got while nodes failed, and judged the records with a checker of its own.
 No cell was wrong, no confirmed version was lost, and no reader saw a stale or mixed one. Three tests had lost assertions, and one sentence of the guarantees was untrue.
 
-It ran unchanged development builds as separate processes on one overloaded machine, so no time here is a measure of speed. Each node had an ext4 disk whose power could be cut, and an address that could be cut off.
+It ran unchanged builds as separate processes on one overloaded machine, so no time here is a measure of speed. Each node had an ext4 disk whose power could be cut, and an address that could be cut off.
 
 ## The promises
 
@@ -35,9 +35,12 @@ power cuts of a rack or of all nodes, and single streams that crawl, stall or ar
 | c0a830c6 | 7 nodes, of which two miscalculate or are cloned | 29 | 31 | 169 | 28 | 145 | 575 | None |
 | c0a830c6 | 6 nodes of 64 MiB, 14 analysts, bad streams | 19 | 40 | 620 | 55 | 356 | 1,087 | None |
 | d15bc0ac | 7 nodes of two disks that fill and fail | 25 | 27 | 137 | 50 | 91 | 406 | None |
+| 37609017, a release build | 8 nodes | 25 | 28 | 204 | 78 | 137 | 541 | None |
+| 37609017, a release build | 9 nodes in three racks, 64 MiB, sharing and rims forced | 17 | 19 | 164 | 87 | 143 | 497 | None |
 
 No computing job failed unless it was cancelled. Seven writes failed, and said so, because the only node that had a part was lost before the commit. The guarantees allow that.
-The second run's faults ended early, because the recorder's own search for rot was too slow.
+The second run's faults ended early, and its checker complained, because the recorder's own search for rot outlasted the time allowed for repair.
+A clone that could hear its original refused to start. One that could not was held until the leader let it in.
 
 The recorder of the check of 0.4.0, which also covers tokens, backups, exports and clocks, ran three times for 1,291 commits: twice on c0a830c6 and once on d15bc0ac. It found no wrong cell or loss, but complained twice.
 Once its own client took 143 s to send an upload's parts. Once all nodes stood still for two minutes while the machine was short of memory, as did an unrelated cluster. That seed then passed.
@@ -46,9 +49,9 @@ Once its own client took 143 s to send an upload's parts. Once all nodes stood s
 
 | Subject | Trial | Result |
 |---|---|---|
-| [Patches](patches.md) | Five imports of 0.9 to 1.2 GB: with equal racks, unequal racks, racks named later, a depth, and a narrow strip. Each was smoothed while two nodes were erased, paused or miscalculating | Every set had three nodes and racks. Every cell of 18 outputs was right. The strip's last two were not read, since time ran out |
+| [Patches](patches.md) | Five imports of 0.9 to 1.2 GB: with equal racks, unequal racks, racks named later, a depth, and a narrow strip. Each was smoothed while two nodes were erased, paused or miscalculating | Every set had three nodes, in three racks if those were named. Every cell of 20 outputs was right. The strip ran on 37609017, and the rest on c0a830c6 |
 | [The scrub of shared tiles](bugs/230-scrub-missed-records-of-shared-tiles.md) | 207 flips near the ends of bricks, and `verify` after three scrubs | It found no damage left. On 7232c914 it did, in two rounds of four. Most flips harmed nothing on either |
-| [Cascades](cascades.md) | Random chains of up to 130 turns, with reruns after one changed cell: 128 jobs on c0a830c6 and 280 on d15bc0ac | The bits of NumPy |
+| [Cascades](cascades.md) | Random chains of up to 130 turns, with reruns after one changed cell: 128 jobs on c0a830c6, 280 on d15bc0ac and 46 on 37609017 | The bits of NumPy |
 | One long job | Restarts in turn, power cuts of all nodes with slow starts, pairs of power cuts, and three nodes lost for good in turn | All 12 jobs committed the right cells |
 | Repair beside jobs | Two of seven nodes were emptied, on disks of 8 MB/s | Alone, a margin was back after 6 s and all copies after 8. Beside three users' scans that took 3 to 10 s and 19 to 20. 7232c914 took 8 to 18 s and 27 to 29 |
 | [The lone voter](bugs/275-lone-voter-started-from-an-old-copy.md) | 121 starts from one of two or three disks, after those had filled or lost power | 65 were refused, and the rest had every commit |
@@ -56,8 +59,8 @@ Once its own client took 143 s to send an upload's parts. Once all nodes stood s
 ## What was found
 
 - **The guarantees said that deadly work "cannot spread",** beside known issues that said it could kill more than three nodes. The page now names those cases.
-- **With `--memory 64MiB` a node took up to 130 MiB more,** where the README said 116. With 128 MiB the bound held.
-- **A region write waited 518 s behind one rival writer.** It lost four tries, which the faults had made long, and the client's pause grows with the length of a try. It then committed once. The README lists this only for datasets.
+- **With `--memory 64MiB` a node took up to 130 MiB more,** and a release build 109, where the program should take 100. With 128 MiB the bound held.
+- **A region write waited 518 s behind one rival writer.** It lost four tries, which the faults had made long, and the client's pause grows with the length of a try. It then committed once. The README had listed this only for datasets.
 
 ## Changed tests and promises
 
@@ -73,7 +76,8 @@ The five promises are unchanged. Three lesser ones are weaker, and the manual sa
 
 ## Not checked
 
-- Release builds, real networks, relays, more than nine nodes, and bricks of full size.
+- Any change after 37609017.
+- Real networks, relays, more than nine nodes, and bricks of full size.
 - Joined faces, datasets and most of the functions' library under faults.
 - A clone with its original's address, and a disk that moves between machines.
 - Any miscalculation other than rounding, and a node that the kernel kills for lack of memory.
