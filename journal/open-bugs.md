@@ -2,13 +2,13 @@
 
 **Problem.** The README listed 25 open bugs. Seven had a test, seven were only suspected, and several were older than the scheduler, the supply and the ledger.
 
-**Method.** Each existing test was run, and its failure was read. Every other entry was tried on real nodes, or in the simulator where it needs a fault at an exact moment.
+**Method.** Each existing test but one was run, and its failure was checked. Every other entry was tried on real nodes, or in the simulator where it needs a fault at an exact moment.
 A script's control was seen to pass. The builds were c0a830c6 and later, on a machine at a load of 60 to 120.
 
 ## Their tests still fail for the stated reason
 
-Six tries after kills for memory, readers on links that ignore priority, the founder's lost disk, changed permissions, the stalled mount (300 s), virtual datasets, and the long list of unfinished chunks.
-The stalled mount's further wait for headers still has no test.
+Six tries after kills for memory, readers on links that ignore priority, changed permissions, the stalled mount (300 s), virtual datasets, and the long list of unfinished chunks.
+The stalled mount's further wait for headers still has no test. The test of the founder's lost disk was only read: it names the failure that it expects, so the suite checks that.
 
 ## Shown, and given a test
 
@@ -16,7 +16,7 @@ The stalled mount's further wait for headers still has no test.
 |---|---|---|
 | Large plans | A `pad` of 16,000,000 cells took a node with 128 MiB to 570 | A hundredth as many cells |
 | Long attributes | A file of 9 MiB took such a node to 784 MiB, in NetCDF-3 and in NetCDF-4 | Short attributes |
-| A read passes a small `--memory` | 191 to 196 MiB with a limit of 64, beside six jobs. An answer is charged at most a quarter of the limit | A read of 4 MiB, with 132 |
+| A read passes a small `--memory` | 191 to 201 MiB with a limit of 64, beside six jobs. An answer is charged at most a quarter of the limit | A read of 4 MiB, with 131 to 141 |
 | Stalled transfers on a full disk | A third user got no answer in 10 s | With room, 1.2 s |
 | A dataset's write loses to rivals | It needs no fault. An append of 256 steps lost to 71 appends of one, and took 60 s, until after they had stopped | 2.8 s alone |
 | The only voter, beside a full disk | **It was worse than listed.** After the restart that the entry advised, version 4 was current where 24 had been committed. That is fixed in d15bc0ac | No disk fills |
