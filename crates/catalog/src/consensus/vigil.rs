@@ -27,10 +27,12 @@ const CALL: Duration = timeouts::RAFT_POLL.saturating_mul(4);
 const DELAY_FACTOR: u32 = 2;
 /// How long a delay is remembered.
 const DELAY_MEMORY: Duration = Duration::from_secs(30);
+/// For this long a voter that has started assumes a delay, since it has had no time to see one.
+const FIRST_SECONDS: Duration = Duration::from_secs(5);
 
 /// What a follower knows of its leader's health.
-#[derive(Default)]
 pub(super) struct Vigil {
+    began: Instant,
     /// The leader's vote, and when its last message came.
     heard: Option<(Vote, Instant)>,
     is_missing: bool,
@@ -39,6 +41,10 @@ pub(super) struct Vigil {
 }
 
 impl Vigil {
+    pub fn new() -> Self {
+        Self { began: Instant::now(), heard: None, is_missing: false, delay: None }
+    }
+
     pub fn hear(&mut self, leader: Vote) {
         match self.heard {
             Some((known, _)) if leader < known => return,
@@ -54,6 +60,12 @@ impl Vigil {
 
     fn delay(&self) -> Duration {
         self.delay.filter(|(_, at)| at.elapsed() < DELAY_MEMORY).map_or(Duration::ZERO, |it| it.0)
+    }
+
+    /// How long a leader gets to answer a call.
+    fn patience(&self) -> Duration {
+        let assumed = (self.began.elapsed() < FIRST_SECONDS).then_some(timeouts::ELECTION_MIN);
+        CALL + DELAY_FACTOR * self.delay().max(assumed.unwrap_or_default())
     }
 
     fn note_delay(&mut self, due: Instant) {
@@ -96,7 +108,7 @@ impl Voter {
     }
 
     async fn gets_answer(&self, leader: &Peer) -> bool {
-        let patience = CALL + DELAY_FACTOR * self.vigil.lock().delay();
+        let patience = self.vigil.lock().patience();
         let asked = Instant::now();
         let greeting = timeout(patience, self.link.greet(leader.addr.clone())).await;
         // This node may be the one that has stood still.

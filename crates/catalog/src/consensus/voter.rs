@@ -160,7 +160,7 @@ impl Voter {
                 opened_in,
                 enlisted: SetOnce::new(),
                 trouble,
-                vigil: Mutex::default(),
+                vigil: Mutex::new(Vigil::new()),
                 incoming,
             },
             files,

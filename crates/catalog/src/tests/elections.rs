@@ -45,6 +45,26 @@ async fn a_lost_leader_is_replaced_before_raft_would_begin_to() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn voters_that_have_just_started_bear_with_a_leader_that_stands_still() {
+    for seed in 0..6 {
+        let (mut rig, _) = settled(seed).await;
+        (0..5).for_each(|at| rig.crash(at));
+        rig.start_all(0..5).await;
+        until_one_leads(&rig, &rig.running()).await;
+        sleep(RAFT_HEARTBEAT).await;
+        let leader = (0..5).find(|&at| rig.node(at).leads()).unwrap();
+        rig.net.set_faults(NetFaults { hang: 1.0, ..NetFaults::default() });
+        let stall = async {
+            rig.isolate(&[leader]);
+            sleep(Duration::from_millis(600)).await;
+            rig.net.heal();
+            sleep(seconds(3)).await;
+        };
+        under_one_leader(&rig, leader, stall).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn one_or_two_voters_that_are_cut_off_depose_nobody_then_or_on_their_return() {
     type Cut = fn(&Rig, usize, usize);
     let cuts: [Cut; 4] = [
