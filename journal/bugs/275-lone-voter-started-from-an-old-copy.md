@@ -6,7 +6,7 @@
 With the current copy gone, there was nothing to compare with. A voter among others catches up from its leader, but a lone one has nobody to ask.
 
 **Fix.** Before a change that a copy has missed is confirmed, that copy is marked with `catalog/behind`. The mark is a hard link, or else the probe under a new name, so it needs no room. Catching up removes it last.
-A lone voter refuses to start if every copy of its log is marked, and says how to go on. The mark only ever refuses: it plays no part in choosing among copies.
+A lone voter refuses to start if its newest log is marked and no unmarked one is as new, and says how to go on. The mark only ever refuses: it plays no part in choosing among copies.
 
 | Not chosen | Why |
 |---|---|

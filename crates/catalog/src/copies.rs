@@ -225,14 +225,15 @@ fn check_nothing_is_lost(chosen: &Reading, other: &Reading) -> Result<()> {
     Ok(())
 }
 
-/// Refuses a lone voter's log if every copy of it has missed changes, as a full disk's does.
+/// Refuses a lone voter's log that has missed changes, as a full disk's does, unless an unmarked copy
+/// is as new.
 fn check_not_behind<'a>(
     chosen: &Reading,
     mut all: impl Iterator<Item = &'a Reading<'a>>,
 ) -> Result<()> {
     let dir = &chosen.copy.dir;
     ensure!(
-        !chosen.has(BEHIND) || all.any(|it| it.log.is_some() && !it.has(BEHIND)),
+        !chosen.has(BEHIND) || all.any(|it| !it.has(BEHIND) && it.end() >= chosen.end()),
         Corrupt,
         "the catalog in {dir} has fallen behind that on another disk, which is missing or has \
          failed, and no other node has one. Bring that disk back; or, to give up the later commits \
