@@ -46,6 +46,7 @@ These include the bugs that were both made and fixed on the way to 0.6.0.
 | 221 | [`coarsen` forgot that its dimension had been cut](coarsen-forgot-a-cut.md) |  |
 | 230 | [The scrub missed rot in a brick's record of its shared tiles](230-scrub-missed-records-of-shared-tiles.md) |  |
 | 255 | [A chain that repeated a stencil across faces in two types could fail](255-cascade-shared-a-stencils-memory-between-types.md) |  |
+| 265 | [A long job sought a table at replicas that had all been replaced](265-table-was-sought-at-its-first-replicas.md) |  |
 | 275 | [A lone voter forgot its commits if a disk failed beside a full one](275-lone-voter-started-from-an-old-copy.md) | Disks that fail in turn |
 
 ## The bugs of 0.4.0

@@ -92,7 +92,7 @@ impl Run {
 
     /// Takes over what a newer setup of the same run says about where shards are.
     pub fn take_routes_of(&self, newer: &Setup) -> Result<()> {
-        self.context.routes.replace_with(postcard::from_bytes::<Spec>(&newer.spec)?.placement);
+        self.context.routes.replace_with(postcard::from_bytes(&newer.spec)?);
         Ok(())
     }
 

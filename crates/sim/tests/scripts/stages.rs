@@ -5,10 +5,18 @@ use std::time::Duration;
 use fastrand::Rng;
 use halocline_catalog::JobState;
 use halocline_core::StageId;
-use halocline_sim::{Client, Cluster, Setup, repaired};
+use halocline_engine::Striping;
+use halocline_reference::Array;
+use halocline_sim::{Client, Cluster, Setup, repaired, settled};
 use serde_json::{Value, json};
 
-use crate::{SECOND, committed, endings::coordinator, noise, play, rot::bricks};
+use crate::{
+    SECOND, committed,
+    endings::{coordinator, record},
+    noise, play,
+    rot::bricks,
+    stripes::locate,
+};
 
 /// The first stage reads only the array `c`, and the second reads `a`.
 fn less_the_others_mean() -> Value {
@@ -101,4 +109,56 @@ fn a_new_coordinator_finds_the_lists_that_a_record_leaves_out() {
         assert_eq!(committed(client, job).await.1.fence, 2);
         cluster.boot(lost);
     });
+}
+
+/// A long job gathers from a table, while so many replicas of its last shard are lost in turn. Each
+/// is repaired before the next goes.
+fn outlast_losses_of_a_table(losses: usize) {
+    let mut setup = Setup { nodes: 9, dead_after: 8 * SECOND, ..Setup::new(0) };
+    (setup.settings.brick_bytes, setup.settings.striping) = (Some(2048), Striping::Never);
+    let cluster = Cluster::new(setup);
+    let client = &Client::new(&cluster, Rng::with_seed(1));
+    let set_disk_time = |time| cluster.machines.iter().for_each(|it| it.set_disk_time(time));
+    cluster.run(async {
+        repaired(client).await;
+        let cells = (0..256 * 8).flat_map(|cell| f64::from(cell).to_le_bytes()).collect();
+        let array = Array::from_bytes(&["time", "y"], "float64", &[256, 8], &[32, 8], cells);
+        let (table, _) = committed(client, client.upload("a", array.unwrap()).await).await;
+        let last = table.layout.shard_of(table.layout.bricks(&table.schema.region).last().unwrap());
+        let replicas = async || {
+            let placement = locate(&cluster, &table).await.placement;
+            Vec::from_iter(placement.replicas(last).iter().map(|it| cluster.node_at(&it.addr)))
+        };
+        let victims = replicas().await;
+        client.entry.set((0..9).find(|node| !victims.contains(node)));
+        let times = Vec::from_iter((0..256 * 96).map(|nth| nth % 256));
+        let steps = json!([{"op": "take", "indices": {"time": times}}]);
+        set_disk_time(SECOND / 2);
+        let job = client.derive(&table, &steps, "b").await.unwrap();
+        for victim in &victims[..losses] {
+            cluster.sleep(SECOND).await;
+            cluster.machines[*victim].crash();
+            while replicas().await.contains(victim) {
+                cluster.sleep(SECOND).await;
+            }
+            settled(client).await;
+            assert_eq!(record(&cluster, job.id).await.state, JobState::Running);
+        }
+        set_disk_time(Duration::ZERO);
+        client.read(&table, &table.schema.region).await;
+        cluster.sleep(200 * SECOND).await;
+        let state = record(&cluster, job.id).await.state;
+        assert!(matches!(state, JobState::Committed(_)), "its table is whole, but it is {state:?}");
+        committed(client, job).await;
+    });
+}
+
+#[test]
+fn a_job_outlasts_two_losses_of_its_tables_replicas() {
+    outlast_losses_of_a_table(2);
+}
+
+#[test]
+fn a_job_outlasts_the_loss_in_turn_of_all_its_tables_replicas() {
+    outlast_losses_of_a_table(3);
 }

@@ -1,26 +1,39 @@
 //! Which nodes store each of a stage's shards, and which of them to ask first.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use halocline_core::{BrickId, Choice, Layout, Peer, Placement, ReplicaSet};
+use halocline_core::{BrickId, Choice, Layout, Peer, Placement, ReplicaSet, StageId};
 use parking_lot::Mutex;
 
-use crate::local::LocalNode;
+use crate::{
+    local::LocalNode,
+    wire::{Kept, Spec},
+};
 
 pub struct Routes {
     local: LocalNode,
     layout: Arc<Layout>,
     /// It changes only when a new coordinator sends another.
     placement: Mutex<Placement>,
+    /// Where the tables' shards are, if a later setup has said so.
+    tables: Mutex<BTreeMap<StageId, Placement>>,
 }
 
 impl Routes {
     pub fn new(local: LocalNode, layout: Arc<Layout>, placement: Placement) -> Self {
-        Self { local, layout, placement: Mutex::new(placement) }
+        Self { local, layout, placement: Mutex::new(placement), tables: Mutex::default() }
     }
 
-    pub fn replace_with(&self, newer: Placement) {
-        *self.placement.lock() = newer;
+    pub fn replace_with(&self, newer: Spec) {
+        *self.placement.lock() = newer.placement;
+        let tables = newer.tables.into_values();
+        *self.tables.lock() = tables.map(|it| (it.cells, it.located.placement)).collect();
+    }
+
+    /// The replicas of one of a table's shards.
+    pub fn replicas_of_table(&self, table: &Kept, shard: u32) -> ReplicaSet {
+        let newer = self.tables.lock();
+        self.local.replicas(newer.get(&table.cells).unwrap_or(&table.located.placement), shard)
     }
 
     pub fn replica_set(&self, shard: u32) -> ReplicaSet {

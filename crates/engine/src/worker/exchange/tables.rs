@@ -159,12 +159,12 @@ impl Tables {
     /// A table's shard, and its replicas in the order in which to ask them.
     fn source(
         &self,
-        Kept { cells, located, .. }: &Kept,
+        table @ Kept { cells, located, .. }: &Kept,
         shard: u32,
         account: &Account,
     ) -> (Source, Vec<Peer>) {
         let local = &self.context.local;
-        let replicas = local.replicas(&located.placement, shard);
+        let replicas = self.context.routes.replicas_of_table(table, shard);
         let replicas = replicas.choose(Choice::turn(local.platform.host.random()));
         let source = Source::new(local, cells.shard(shard), &replicas, account);
         (source.striped(located.stripe_of(shard).is_some()), replicas)
@@ -183,14 +183,14 @@ impl Tables {
     /// What a pass holds, before it starts, for some of a gather's cells, which have this size.
     pub fn input_bytes(&self, gather: &Gather, cells: &Region, size: u64) -> u64 {
         let Table::Stored(array) = &gather.table else { return 0 };
-        let Ok(Kept { layout, located, region, .. }) = self.plan.table(*array) else { return 0 };
+        let Ok(table @ Kept { layout, region, .. }) = self.plan.table(*array) else { return 0 };
         if !self.repeated.contains(array) {
             let bricks = layout.positions(&gather.project(cells)).cells();
             return bricks.saturating_mul(OPEN_BYTES[0]).min(OPEN_BYTES[1]);
         }
-        let (taken, local) = (gather.taken(cells), &self.context.local);
+        let (taken, Context { local, routes, .. }) = (gather.taken(cells), &*self.context);
         let is_elsewhere = |&brick: &BrickId| {
-            !local.replicas(&located.placement, layout.shard_of(brick)).all().contains(local.me())
+            !routes.replicas_of_table(table, layout.shard_of(brick)).all().contains(local.me())
         };
         let fetched = |brick| {
             let part = layout.clip(brick, &taken.bounds).filter(|part| taken.meets(part))?;
