@@ -48,6 +48,7 @@ These include the bugs that were both made and fixed on the way to 0.6.0.
 | 255 | [A chain that repeated a stencil across faces in two types could fail](255-cascade-shared-a-stencils-memory-between-types.md) |  |
 | 265 | [A long job sought a table at replicas that had all been replaced](265-table-was-sought-at-its-first-replicas.md) |  |
 | 275 | [A lone voter forgot its commits if a disk failed beside a full one](275-lone-voter-started-from-an-old-copy.md) | Disks that fail in turn |
+| 276 | [A hiccup gave a short job copies where it had asked for parity](276-a-hiccup-dissolved-a-stripe.md) | A node that is slow for a second |
 
 ## The bugs of 0.4.0
 

@@ -94,10 +94,13 @@ impl Tally<'_> {
     }
 
     /// A node that is stopping, or has just restarted, seems slow for a while. So it gets the same
-    /// time before its stripes are given up.
+    /// time before its stripes are given up. Even a short stage waits out a hiccup, since that is not
+    /// worth twice the room.
     pub(super) fn has_long_been_slow(&self, node: NodeId) -> bool {
         let since = *self.absences.slow.get(&node).unwrap_or(&self.now);
-        self.now - since >= self.absences.patience.unwrap_or_default()
+        let has_stopped = self.forecast.has_stopped(node);
+        let least = if has_stopped { timeouts::HICCUP } else { timeouts::LEAST_LAG };
+        self.now - since >= self.absences.patience.unwrap_or_default().max(least)
     }
 
     /// Whether no other node is to be put on a shard yet.

@@ -154,6 +154,27 @@ fn a_small_job_goes_round_a_stalled_disk_or_a_paused_node_at_once() {
 }
 
 #[test]
+fn a_hiccup_costs_a_small_job_no_stripe() {
+    let mut setup = Setup::new(0);
+    setup.settings.striping = Striping::Always;
+    (setup.settings.brick_bytes, setup.settings.lines) = (Some(256), NODES);
+    let cluster = Cluster::new(setup);
+    play(&cluster, async |client, source| {
+        let (calm, _) = derive(client, &source, &chain()).await;
+        let leader = voters(&cluster).await[0];
+        let job = client.derive(&source, &chain(), "b").await.unwrap();
+        let spared = [leader, crate::endings::coordinator(&cluster, &job)];
+        let victim = (0..).find(|node| !spared.contains(node)).unwrap();
+        cluster.pause(victim, true);
+        cluster.sleep(SECOND * 35 / 100).await;
+        cluster.pause(victim, false);
+        let (output, _) = committed(client, job).await;
+        assert!(calm.striped_bytes > 0);
+        assert_eq!(output.striped_bytes, calm.striped_bytes);
+    });
+}
+
+#[test]
 fn a_long_job_on_equal_nodes_does_nothing_twice() {
     let cluster = cluster(20 * DISK_TIME);
     play(&cluster, async |client, _| {
