@@ -49,7 +49,7 @@ With 2,400 shards the most were 508,800 on 100 nodes, and 2,908,800 on 600. The 
 
 - **An archive whose shards are already past 64 GiB keeps them,** since one nightly append would otherwise copy all of it.
 - **A new leader can still be replaced with no fault.** Three new clusters of 24 nodes on one core, and three of 12 with links of 2 MB/s, each kept theirs through three jobs. But in [the bad hour](bad-hour.md), at a load of 150, the voters missed a leader three seconds after all had restarted.
-  The likely cause is that a voter which has just started remembers no delay, and so [waits only 0.2 s](lost-leader.md). Starting it with a long delay is the thing to try.
+  The likely cause is that a voter which had just started remembered no delay, and so waited only 0.2 s. It now [begins with a longer wait](bugs/277-new-voters-had-no-patience.md), which has been tried only in the simulator.
 - A shard stays on one drive. A large array has 12 to 96 on each node, so eight drives may be unevenly used by up to a third. Splitting a shard would break the links between versions.
 - **Local carries need twice as many columns on a node as it has cores.** By arithmetic, 788 TB has hundreds of thousands of columns, which is enough for 1,000 servers of 64 cores. 40 TB falls back to the tree on several hundred such servers. The threshold was left, since nothing here could measure a better one.
 - A failed task's list of unfinished bricks is sent in every poll until the task is given again. That is about 5 KB a shard at 788 TB.
