@@ -41,13 +41,13 @@ The stalled mount's further wait for headers still has no test. The test of the 
 
 - **Progress after a restart.** A restarted node does not count its stored totals again. In one simulated run, a reduction's mark stayed at 367 while its totals rose to 511, and the job failed after six lost coordinators.
   That run had very slow disks and took minutes. In three quicker forms the mark was passed in the end. Where that was timed, it took 21 to 27 s, against 8 for a job that makes bricks.
-- **A leader that changes with no fault,** which was two entries. Twenty restarts of all of seven nodes, at a load of 120, each elected one leader and kept it for six seconds.
+- **A leader that changes with no fault,** which was two entries. Twenty restarts of all of seven nodes, at a load of 120, each elected one leader and kept it for six seconds. The case just after a restart has since had [a fix](bugs/277-new-voters-had-no-patience.md), and is no longer listed.
 
 ## Added from the journal
 
 - **A job fails once all the first replicas of a table's shard are lost,** although each was repaired before the next went. [A check](supply-and-scheduler-check.md#not-tried) had suspected it, and it showed in all of five simulated runs. With two losses the job commits.
-  A worker kept the places of its tables from its first setup. That is fixed, as bug 265, so it is not listed.
-- Reductions that [call sound nodes slow](everyday-jobs.md#what-stands-in-the-way), and chains across seams that need over 64 MiB, are listed as their author measured them.
+  A worker kept the places of its tables from its first setup. That is [fixed](bugs/265-table-was-sought-at-its-first-replicas.md), so it is not listed.
+- Reductions that [call sound nodes slow](everyday-jobs.md#what-stands-in-the-way), a short job that [loses its stripe](bugs/276-a-hiccup-dissolved-a-stripe.md), and chains across seams that need over 64 MiB, are listed as their finders measured them.
 
 A plain cascade no longer [fails with 64 MiB](revisions-and-cascades-check.md): nine chains of up to 50 turns all ran.
 Two nodes that [first start on one empty folder](bugs/lesser-faults-of-disks-and-waits.md) within milliseconds were not tried, and are not listed.
