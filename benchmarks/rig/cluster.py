@@ -6,9 +6,10 @@ import signal
 import ssl
 import subprocess
 import tempfile
+from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property, partial
 from pathlib import Path
 from typing import Any
@@ -31,6 +32,8 @@ class Node:
     is_killed: bool = False
     #: Starts another process like its first.
     spawn: Callable[[], subprocess.Popen[bytes]] | None = None
+    #: What its earlier processes used.
+    spent: Counter[str] = field(default_factory=Counter)
 
     def stop(self, how: int = signal.SIGKILL) -> None:
         self.is_killed = True

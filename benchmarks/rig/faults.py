@@ -9,12 +9,15 @@ from contextlib import contextmanager
 from functools import partial
 from threading import Event, Timer
 
-from .cluster import Node
+from . import usage
+from .cluster import Cluster, Node
 
 #: A node needs little CPU here, so it takes many of these to hold one up.
 BUSY_LOOPS = 16
 #: Bytes a second, each way.
 SLOW_LINK = 1_000_000
+#: The one fault that goes on step by step, with so many seconds between two restarts.
+RESTART_ALL, RESTART_GAP = "restart-all", 2
 
 
 def _slow_disk(factor: int, nodes: list[Node]) -> None:
@@ -44,6 +47,18 @@ def _kill_two(nodes: list[Node]) -> None:
         node.is_killed = True
 
 
+def _restart_all(cluster: Cluster, has_ended: Event) -> None:
+    """Restarts each node once that is safe, as an upgrade does, until the work has ended."""
+    restarted = 0
+    for node, url in zip(cluster.nodes, cluster.urls, strict=True):
+        if has_ended.wait(RESTART_GAP):
+            break
+        cluster.run("node", "can-stop", url, "--wait")
+        usage.restart(node)
+        restarted += 1
+    print(f"restarted {restarted} of {len(cluster.nodes)} nodes")
+
+
 FAULTS: dict[str, Callable[[list[Node]], None]] = {
     "slow-disk": partial(_slow_disk, 10),
     "quarter-disk": partial(_slow_disk, 4),
@@ -55,15 +70,18 @@ FAULTS: dict[str, Callable[[list[Node]], None]] = {
 
 
 @contextmanager
-def striking(fault: str | None, nodes: list[Node], after_seconds: float) -> Iterator[None]:
+def striking(fault: str | None, cluster: Cluster, after_seconds: float) -> Iterator[None]:
     """Brings the fault on meanwhile, and stops if the work ended before it."""
     if fault is None:
         yield
         return
-    struck = Event()
+    struck, has_ended = Event(), Event()
 
     def strike() -> None:
-        FAULTS[fault](nodes)
+        if fault == RESTART_ALL:
+            _restart_all(cluster, has_ended)
+        else:
+            FAULTS[fault](cluster.nodes)
         struck.set()
 
     timer = Timer(after_seconds, strike)
@@ -71,6 +89,7 @@ def striking(fault: str | None, nodes: list[Node], after_seconds: float) -> Iter
     try:
         yield
     finally:
+        has_ended.set()
         timer.cancel()
         timer.join()
     if not struck.is_set():

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from .everyday import EVERYDAY_JOBS
-from .faults import FAULTS
+from .faults import FAULTS, RESTART_ALL
 from .jobs import JOBS, MAIN_JOBS
 from .stencils import STENCIL_JOBS, STENCIL_PRESETS
 from .traffic import TRAFFIC
@@ -102,7 +102,7 @@ def parse() -> Options:
     add("--seed", type=int, default=random.randrange(1 << 31), help="of the first repeat's data")
     add("--computed-source", action="store_true", help="read a job's output")
     add("--warm", action="store_true", help="fill the page cache beforehand, and evict nothing")
-    add("--fault", choices=FAULTS, help="what goes wrong in each run")
+    add("--fault", choices=[*FAULTS, RESTART_ALL], help="what goes wrong in each run")
     add("--fault-after", type=float, default=0, metavar="SECONDS", help="when it does")
     add("--second-job", action="store_true", help="let an untimed job meet the fault first")
     add("--parts", type=int, default=8, help="check one part in so many of a main job's output")

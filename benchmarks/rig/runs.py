@@ -76,7 +76,7 @@ def _conditions(cluster: Cluster, options: Options) -> Iterator[None]:
     with (
         cluster.limited(options.disk_rate, options.link_rate),
         dealing(cluster.nodes, options),
-        striking(options.fault, cluster.nodes, options.fault_after),
+        striking(options.fault, cluster, options.fault_after),
         tracing(cluster.nodes) if options.trace else nullcontext(),
     ):
         yield
