@@ -171,6 +171,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [The last check of 0.6.0](last-check.md) | No wrong cell or loss, three tests that asserted less, and one untrue promise |
 | [Running functions](running-functions.md) | Interpret 256 lines at once, and count every limit by line |
 | [Matrix products](matrix-products.md) | A kernel of our own with one order of additions, and blocks that reductions add up |
+| [The targets of 0.6.0](targets-of-0.6.0.md) | Every row for one machine, in turn with 0.5.0. Most jobs gained, and most targets were missed |
 | [Targets](targets.md) | Each target, and how far it is met |
 | [Old bugs, tried again](regressions.md) | One, about memory, had partly come back in 0.4.0, and is fixed |
 | [The known issues, checked](open-bugs.md) | Most suspected bugs were real, and one was worse than listed |

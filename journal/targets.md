@@ -38,7 +38,7 @@ The `wide` smoothing was slower in all four pairs, by 9% at the median, though i
 
 ## The main job
 
-These are the default settings on `even`: three runs in turn on a quiet machine, with an eighth of each output exact. [The manual](../docs/performance.md) has the seconds.
+These are the default settings on `even`: three runs in turn on a quiet machine, with an eighth of each output exact. [A later section](#against-the-disks-limit) has the seconds.
 
 | Job | 0.3.0 | ff5b5b9e | 26f8e2b1, the final code | Target |
 |---|---|---|---|---|
@@ -192,3 +192,78 @@ The first version also took turns on five nodes, each job being the first on a n
 | A disk's label; seals and lineages | dc4cdbd; 86458f6 |
 | Backups, format 1 | 2813d78 |
 | An archive's key; saved plans, and their last new steps | a07c3ad; 22902cc, 41647a2 |
+
+## The manual's figures for 0.4.0
+
+Unless stated, these are from one VM with 32 AMD EPYC cores, 125 GiB and one disk.
+
+### Against the disks' limit
+
+A job's **limit** is the time that the nodes' disks need to read one stored copy of the source and to write 1.25 stored copies of the output.
+The three nodes that compute a brick share one reading of it. One writes the output, and the other two fold it into [parity](../docs/protection.md).
+
+[The rig](../benchmarks/README.md#the-rig) ran 12 nodes, each with two threads, a disk of 40 MB/s and a link of 40 MB/s. The source is the `ocean` field in float32,
+with 256 times, 50 depths and 192 x 320 cells: 3.1 GB, or 1.5 GB a stored copy. Each run had a new cluster, and read its source cold.
+
+```sh
+cd benchmarks
+python -m rig ../target/release/halocline
+```
+
+| Job | Seconds, in three runs | Limit | Times the limit | 0.3.0's seconds | Sources read | Sources sent | Outputs written |
+|---|---|---|---|---|---|---|---|
+| `cumsum` | 8.2 7.8 7.9 | 6.28 | **1.26** | 19.2 19.4 18.7 | 1.0 | 2.0 | 1.46 |
+| `ffill` | 8.1 8.2 8.1 | 7.20 | **1.12** | 20.5 20.5 20.9 | 1.0 | 2.0 | 1.46 |
+| `cummax` | 6.4 6.6 6.3 | 3.62 | **1.76** | 11.9 11.6 11.9 | 1.5 | 1.5 | 3.0 |
+| `smooth` | 10.1 10.1 10.0 | 7.00 | **1.45** | 40.1 39.4 40.9 | 1.2 | 2.6 | 1.46 |
+
+These runs are of commit 26f8e2b1, and 0.3.0's were made on another VM of the same kind. The single figures are medians. In each run an eighth of the output was compared with the reference, and was exact.
+A running maximum's output is so small that it keeps three copies, and the links set its time.
+Sending the source costs CPU. The scans took 8 to 10 CPU seconds a GiB, where 0.3.0 took 3 to 6. The smoothing took 13 to 15 in both.
+
+Other links, shapes and faults, and small jobs beside large ones, have rougher figures above. Run one rig at a time, since all its nodes share the machine's real disk.
+
+### On separate machines
+
+Each node had a one-core VM, a disk capped at 20 MiB/s each way, a link of 40 MB/s, and 250 MiB of the `ocean` field. The runs are cold ones of `halocline bench`.
+Part of each job's last output was compared with the reference, and was exact.
+
+| Median seconds of three runs | `cumsum` | `ffill` | `cummax` | `smooth` |
+|---|---|---|---|---|
+| 12 machines, at ff5b5b9e | 8.7 | 9.4 | 8.3 | 11.3 |
+| 100 machines, at a9d48a93 | 10.3 | 9.9 | 9.9 | 13.1 |
+
+The VMs' processors differ by up to a factor of two, and a job waits for its slowest node. On 499 machines, an earlier build took 1.5 to 1.7 times as long as on 12.
+
+### On one machine, at full speed
+
+With one fast disk, cores are nearly the limit, so sharing the reading gains little and about doubles a cold job's CPU. **Some jobs on a source that was read lately are slower than in 0.3.0.**
+
+Five nodes with default settings had the machine to themselves. Commit ff5b5b9e took turns with 0.3.0 at `benchmarks/everyday.py`, which checks every cell.
+The source is 3.3 GB in 200,000 chunks. The longest runs were probably held up by the VM's disk.
+
+| Cold, in seconds | `cumsum` | `ffill` | `cummax` | `smooth` |
+|---|---|---|---|---|
+| 0.4.0 | 1.4 1.7 1.6 | 2.1 2.3 6.3 | 0.9 1.0 1.5 | 2.3 2.3 8.9 |
+| 0.3.0 | 1.5 1.6 1.8 | 5.9 3.9 2.7 | 1.6 1.7 1.2 | 9.1 4.6 2.4 |
+
+| Medians of three | 0.4.0 | 0.3.0 |
+|---|---|---|
+| A mean over time, of a source that was read lately | 308 ms | 184 ms |
+| A small job | 13.4 ms | 12.2 ms |
+| A small read | 2.9 ms | 2.8 ms |
+| Importing 512 daily NetCDF files (2.1 GB of cells) | 1.3 s | 1.3 s |
+| Appending a day to 11,000 (1.4 GB) | 505 ms | 502 ms |
+| Rerunning a cumsum after that | 276 ms | 254 ms |
+
+### Five nodes against Dask
+
+[Tuned Dask](../benchmarks/README.md#against-dask) took its turn in the same runs, on the same cells, with Blosc's lz4, and with shards for `lab`. Each side had read its source beforehand.
+Dask computes once and syncs one copy. Halocline computes three times and syncs three.
+
+| Median seconds of three | `cumsum` | `ffill` | `cummax` | `smooth` |
+|---|---|---|---|---|
+| `wide` (4.3 GB): Halocline | 1.64 | 2.53 | 0.74 | 2.31 |
+| `wide`: Dask | 2.32 | 2.06 | 2.13 | 1.56 |
+| `lab` (3.3 GB): Halocline | 1.06 | 1.68 | 0.41 | 1.47 |
+| `lab`: Dask | 1.67 | 1.59 | 1.11 | 1.41 |
