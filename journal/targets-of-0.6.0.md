@@ -81,12 +81,12 @@ These are seconds on A, with twelve nodes at 20 MB/s and half of the rig's usual
 |---|---|---|---|---|
 | `even`: cumsum | 9.0 9.0 8.4 | 8.1 9.1 8.0 | | Yes |
 | ffill | 8.5 9.2 8.8 | 8.4 8.5 8.8 | | Yes |
-| cummax | 7.3 6.9 6.8 | 8.3 7.4 7.7 | 7.2 8.0, against 7.7 7.8 | Yes, in the end |
+| cummax | 7.3 6.9 6.8 | 8.3 7.4 7.7 | 7.2 8.0 7.4, against 7.7 7.8 7.1 | Yes, in the end |
 | smooth | 13.0 10.7 10.2 | 13.0 10.7 11.1 | | Yes |
-| `half`: cumsum | 14.4 13.9 13.6 | 15.5 15.0 15.3 | 15.3 15.2, against 14.4 14.2 | **No, by 7%** |
+| `half`: cumsum | 14.4 13.9 13.6 | 15.5 15.0 15.3 | 15.3 15.2 14.4, against 14.4 14.2 14.1 | **No, by 7%** |
 | ffill | 15.8 15.7 16.3 | 16.5 16.2 16.2 | | Within 3% |
 | cummax | 9.4 9.0 8.6 | 9.3 9.0 9.5 | | Within 3% |
-| smooth | 17.9 17.5 17.1 | 20.8 18.9 21.2 | 19.8 19.4, against 17.1 17.7 | **No, by 13%** |
+| smooth | 17.9 17.5 17.1 | 20.8 18.9 21.2 | 19.8 19.4 18.5, against 17.1 17.7 16.9 | **No, by 13%** |
 | `thin`: cumsum | 16.6 16.4 16.5 | 16.9 16.8 16.7 | | Within 2% |
 | ffill | 19.0 17.8 17.9 | 18.6 18.7 18.3 | | Within 4% |
 | cummax | 10.7 10.5 10.5 | 10.6 10.7 10.6 | | Yes |
