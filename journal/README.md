@@ -174,6 +174,7 @@ against it. The losing sides of the trade-offs are in a7839ef, the rival codecs 
 | [The targets of 0.6.0](targets-of-0.6.0.md) | Every row for one machine, in turn with 0.5.0. Most jobs gained, and most targets were missed |
 | [Targets](targets.md) | Each target, and how far it is met |
 | [Old bugs, tried again](regressions.md) | One, about memory, had partly come back in 0.4.0, and is fixed |
+| [Old bugs, stored clusters and installs, for 0.6.0](last-regressions.md) | No old bug came back, and a hiccup could cost a short job its parity |
 | [The known issues, checked](open-bugs.md) | Most suspected bugs were real, and one was worse than listed |
 | [Bugs](bugs/README.md) | A list of them all, and one file for each: who found it, its cause, its fix and its test |
 | [Peers](peers.md) | Dask, on one machine and on twelve |
