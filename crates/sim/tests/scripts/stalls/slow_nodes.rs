@@ -166,7 +166,8 @@ fn a_hiccup_costs_a_small_job_no_stripe() {
         let spared = [leader, crate::endings::coordinator(&cluster, &job)];
         let victim = (0..).find(|node| !spared.contains(node)).unwrap();
         cluster.pause(victim, true);
-        cluster.sleep(SECOND * 35 / 100).await;
+        // This is just long enough for it to be judged slow.
+        cluster.sleep(SECOND * 2 / 5).await;
         cluster.pause(victim, false);
         let (output, _) = committed(client, job).await;
         assert!(calm.striped_bytes > 0);
