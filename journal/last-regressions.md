@@ -8,7 +8,7 @@ The machine's load was mostly 60 to 120, on 32 cores.
 |---|---|---|---|
 | c0a830c6, a debug build | Those for the bugs of 0.4.0 | All 231 | 227 |
 | | Those for the bugs and limits of 0.5.0 | All 17 | 16 |
-| 37609017, a release build | Those for the bugs of 0.4.0 | 106, with all on votes, placement and memory | 104 |
+| 37609017, a release build | Those for the bugs of 0.4.0 | All 231 | 227 |
 | | Those for the bugs and limits of 0.5.0 | All 17 | 16 |
 
 The few changes to Rust after 37609017 were not run against them.
@@ -52,12 +52,12 @@ The README's `pip install .` and `cargo run` were not built as well.
 - Of 387 of its Python tests, which include its tutorial, its recipes and its page on HTTP, 378 pass. Eight of the rest expect a refusal that has been lifted or reworded, and one lists all steps.
 - No method or argument has gone from Python, and no flag from the commands. Its command line works with new nodes.
 - The answers of 24 commands and five routes have lost no key. One metric has gone.
-- The changelog named three breaks only among its fixes and gains, and lacked two more. Each now has a step: voters that all move, a small `--memory`, the charge for rims, the user who may read a backup, and `--assume-same` for unlisted dates.
+- The changelog named four breaks only among its fixes and gains, and lacked a fifth. Each now has a step: voters that all move, a small `--memory`, the charge for rims, the user who may read a backup, and `--assume-same` for unlisted dates.
 - 27 jobs on 700 MB gave the same bits before and after an upgrade. After an append, so did their reruns and jobs that reused nothing.
 
 ## Random jobs on large arrays
 
 Arrays with land, and with over 128 MiB on each node, got random shapes and chunks. 378 random plans ran on them, each of up to three smoothings, stencils, cascades, windows, scans or reductions, with selections and seams.
-A node was killed or paused in about a quarter. Parts of each result were compared with xarray and NumPy, and stencils and cascades bit for bit. **No cell was wrong.**
+A node was killed or paused in about a quarter. Parts of each result were compared with xarray and NumPy, and plans of only stencils and cascades bit for bit. **No cell was wrong.**
 
 One plan got no answer for 30 s, while the whole machine was out of memory. One seemed wrong, since the checker left a running total missing under sea ice, where the manual carries it on.
