@@ -26,4 +26,31 @@ An earlier run, at a load of about 100, had no failure either. Its small jobs wa
 
 ## On real machines
 
-**The question.** Do the harness and its timetable work on twelve real machines, with real losses of power, before they are given 300? That has not been run yet.
+**The question.** Does all that hold at full size, with real losses of power? Twelve machines first showed that the timetable works. No job failed there, but the history's verdict was not waited for.
+
+**The answer. No job or read failed, 432 outputs equalled the reference, and a history of 105,033 calls broke no rule.** It checked 2,403 versions. This is one run of 650 s, with the build of 37609017.
+
+Three hundred machines of two cores were in 20 racks, with `--dead-after 15s`. The source had 20000 x 1600 x 3600 cells in 200,000 chunks, or 461 GB, since only 8 GiB of each disk could have its power cut.
+
+| Period | Its faults |
+|---|---|
+| losses | Every 30 s a machine lost its power, and came back 22 s later with an empty disk. That happened five times |
+| restarts | Twelve nodes were restarted, one every 6 s. Four were those that founded the cluster |
+| slow | For a minute, two disks had 30 MiB/s, and two other links had 100 Mbit/s |
+| power cut | All 300 lost their power and their unsynced writes. They were started 10 to 17 s after that began |
+| rack | A rack of 15 lost its power for good |
+
+| Period | Seconds | Small jobs | Larger jobs | Whole array | Reads | Failed | New leaders | No margin | Short | Silent |
+|---|---|---|---|---|---|---|---|---|---|---|
+| calm | 46 | 0.29 / 2.6 (213) | 0.66 / 0.66 (1) | 6.4 / 17 (2) | 0.073 / 0.48 (479) | 0 | 0 | 0.0 | 0.0 | 0.0 |
+| losses | 165 | 0.21 / 1.6 (921) | 1.1 / 5.1 (16) | 6.2 / 18 (8) | 0.062 / 0.49 (1776) | 0 | 0 | 0.0 | 108.7 | 0.0 |
+| restarts | 78 | 0.17 / 0.99 (453) | 0.91 / 2.1 (7) | 5.1 / 7.6 (4) | 0.041 / 0.40 (760) | 0 | 1 | 1.6 | 5.5 | 0.0 |
+| slow | 88 | 0.19 / 1.2 (456) | 1.0 / 2.7 (12) | 4.4 / 13 (4) | 0.042 / 0.49 (865) | 0 | 0 | 0.0 | 0.0 | 0.0 |
+| power cut | 125 | 0.23 / 22 (525) | 7.1 / 23 (9) | 4.8 / 27 (5) | 0.048 / 12 (1242) | 0 | 0 | 3.1 | 5.2 | 13.9 |
+| rack | 148 | 0.23 / 4.7 (826) | 1.8 / 10 (19) | 6.4 / 20 (7) | 0.046 / 0.49 (1478) | 0 | 0 | 0.0 | 35.0 | 0.0 |
+| all | 650 | 0.21 / 17 (3394) | 1.2 / 23 (64) | 5.9 / 27 (30) | 0.050 / 5.2 (6600) | 0 | 1 | 4.7 | 154.5 | 13.9 |
+
+- **Data had no margin for 4.7 s,** all of it while nodes were starting, when a copy that is not yet checked counts as lost.
+- **Repair did not wait behind the jobs.** A lost machine left data short for 22 s on average, and the rack for 35 s. Fifteen of each were `--dead-after`. No set lost two copies, so the repair of an endangered set was not tried here.
+- Only the power cut shows in the slowest reads. Losing the rack made the slowest small jobs three times as slow as single losses did.
+- The recorder's last phase took five and a half minutes, much of it in asking about the other client's jobs one at a time. Another 199 machines joined the network during it, though not the cluster.
