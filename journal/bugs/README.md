@@ -50,6 +50,7 @@ These include the bugs that were both made and fixed on the way to 0.6.0.
 | 275 | [A lone voter forgot its commits if a disk failed beside a full one](275-lone-voter-started-from-an-old-copy.md) | Disks that fail in turn |
 | 276 | [A hiccup gave a short job copies where it had asked for parity](276-a-hiccup-dissolved-a-stripe.md) | A node that is slow for a second |
 | 277 | [Voters that had just started gave their leader only 0.2 s](277-new-voters-had-no-patience.md) | A slower election in their first five seconds |
+| 285 | [Counting a job's computed chunks took a box for each brick](285-counting-chunks-took-a-box-for-each-brick.md) | Some further sorting in a large job that reused work. It has not run again at that size |
 
 ## The bugs of 0.4.0
 

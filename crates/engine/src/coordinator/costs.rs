@@ -130,13 +130,28 @@ impl Costs {
 
 /// A chunk is computed if any of its cells is.
 fn chunks_computed(output: &Schema, layout: &Layout, reuses: BTreeMap<u32, ShardReuse>) -> u64 {
-    let unreused = layout.deal_to(&output.region, |shard| !reuses.contains_key(&shard));
-    let fresh = reuses.values().flat_map(|reuse| &reuse.fresh).chain(unreused.values().flatten());
-    let cells = fresh.filter_map(|&brick| layout.clip(brick, &output.region));
+    let all = (reuses.len() < layout.shard_count() as usize).then(|| layout.bricks(&output.region));
+    let unreused =
+        all.into_iter().flatten().filter(|&it| !reuses.contains_key(&layout.shard_of(it)));
+    let fresh = reuses.values().flat_map(|reuse| reuse.fresh.iter().copied()).chain(unreused);
+    let cells = fresh.filter_map(|brick| layout.clip(brick, &output.region));
     let cells = cells.chain(reuses.values().flat_map(|reuse| &reuse.redone).cloned());
-    let mut chunks = cells.map(|cells| output.chunks_of(&cells)).collect();
-    Region::join_along(&mut chunks, layout.time_axis);
+    let chunks = joined(cells.map(|cells| output.chunks_of(&cells)), layout.time_axis);
     chunks.iter().map(Region::cells).sum()
+}
+
+/// Joins boxes along an axis as they come, since one for each of a large job's bricks would take gigabytes.
+fn joined(boxes: impl Iterator<Item = Region>, axis: usize) -> Vec<Region> {
+    let (mut joined, mut most) = (Vec::new(), FEW_BRICKS as usize);
+    for next in boxes {
+        joined.push(next);
+        if joined.len() == most {
+            Region::join_along(&mut joined, axis);
+            most = most.max(2 * joined.len());
+        }
+    }
+    Region::join_along(&mut joined, axis);
+    joined
 }
 
 /// The chunks of a job's output that these bricks touch.
@@ -144,4 +159,17 @@ pub fn chunks_of(job: &Submission, bricks: impl IntoIterator<Item = BrickId>) ->
     let output = &job.program.output;
     let cells = bricks.into_iter().filter_map(|brick| job.layout.clip(brick, &output.region));
     Region::coalesce(cells.map(|cells| output.chunks_of(&cells)).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn boxes_are_joined_without_room_for_them_all() {
+        let columns = |time| (0..10).map(move |x| Region::from_iter([time..time + 2, x..x + 1]));
+        let joined = joined((0..20_000).flat_map(columns), 0);
+        assert_eq!(joined.iter().map(Region::cells).collect::<Vec<_>>(), [20_001; 10]);
+        assert!(joined.capacity() < 40_000, "room for {}", joined.capacity());
+    }
 }
