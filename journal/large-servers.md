@@ -59,6 +59,9 @@ But a window that gave way returned before it asked for that, so each brick bega
 That order is mended. A fast disk is also judged again only after half a second, since its sample of 8 MiB lasted 4 ms, and any pause could end the verdict.
 Five local nodes on one busy disk showed no gain from these two: a smoothing took 2.9, 4.0 and 2.8 s before, and 3.1, 3.1 and 4.3 after.
 
+Twelve other such machines then ran 37609017 in turn with 0.5.0, twice each, and up to 2% of an output was compared. A mean took 2.8 and 2.9 s, against 8.7 and 9.7. A smoothing's two runs had a mean of 7.0 s, where 5.6 was expected.
+The other times were lost, since the machines were given back before the whole output had been fetched. So the mend of the order is still unconfirmed. Disks were 66% to 85% busy, and cores 61% to 72% idle.
+
 | Not done | Why |
 |---|---|
 | Direct reads for every cold source | They save a further tenth of the time, and a sixth to a fifth of the CPU. But nothing would ever be cached, and every later job would be cold |

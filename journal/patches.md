@@ -70,3 +70,4 @@ Six local nodes held 128 x 1280 x 1425 cells in bricks of 80 x 75. These are sin
 - An upload could bring a sample from its client. An archive that is cut afresh as it grows could be weighed by its old shards.
 - The planner does not know that an array is in patches. On slow links it moves a smoothing from about 12 passes on, where staying is calculated to win up to 25.
 - A third of the halos still cross the network, and most bricks still have two witnesses for them.
+- **A popular region now falls on few nodes.** [Small jobs at full size](where-the-time-goes.md#on-499-machines) became several times slower, which was found only in the last runs.

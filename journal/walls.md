@@ -1,6 +1,6 @@
 # What stood before 788 TB
 
-These were found by reading. No job of that size has been run: 2^24 bricks are as many files, which the machine could not hold.
+These were found by reading. [One job of over 2^24 bricks](#a-job-of-17-million-bricks) has since run on real machines.
 
 | Wall | What was done |
 |---|---|
@@ -44,6 +44,19 @@ With 2,400 shards the most were 508,800 on 100 nodes, and 2,908,800 on 600. The 
 |---|---|
 | An upload's manifests were sent in every poll, and hashed at every tick | A task is sent until a report lists it, and the hash is kept |
 | An archive that grew by appends kept the shards of its last rewrite | **It still does.** 4bf6b2f8 rewrote it once more as its shards passed 32 GiB, and was taken out: in its own test the rewrite never came, and it would have made one append copy 3 TB. Such an archive has 96 shards on 12 nodes. Giving every growing array 32 shards a node from the start would cost each append their syncs |
+
+## A job of 17 million bricks
+
+On 499 machines of two cores, nodes of 37609017 had `--brick-bytes 2048 --memory 512MiB`. An array of 8192 x 1040 x 1024 cells then has 17,039,360 bricks. Generating it took 106 s.
+Its cumsum committed after 269 s, with the median node at 76 s, and wrote 52 million files. That tail was not traced. One part in 2,000 was compared, and was exact.
+
+| Over both jobs | The coordinator's node, which was also a worker | The median node | The highest of the others |
+|---|---|---|---|
+| CPU seconds | 282 | 182 | 268 |
+| Most memory, MiB | **3,004** | 317 | **699**, and then 499 |
+
+**So the coordinator was mostly idle, but two nodes passed their memory.** A hundred further CPU seconds in 375 are about a quarter of a core.
+The likely cause of its 3 GB is [the count of reused chunks](bugs/285-counting-chunks-took-a-box-for-each-brick.md), which is mended. The job has not run again, and the other node's peak was not traced.
 
 ## What is left
 

@@ -407,7 +407,7 @@ Only the new build ran what follows, on the last round's source.
 | A cumsum with no fault | 8.8 s | |
 | Two machines killed at 3 s | 12.6 and 10.9 s, or **1.4 and 1.2 times** that. In the second, 2.6 s passed between the last write and the commit, which was not traced | 1.3 |
 | A cumsum over its median machine, in the four runs with no fault | 1.55 to 1.65 | 1.3 |
-| Small jobs alone, typical and slowest 1% | 0.50 and **6.0 s**. They began just after the two nodes had returned, and shards were probably still moving back. That was not checked | 1.15 s |
+| Small jobs alone, typical and slowest 1% | 0.50 and **6.0 s**. An earlier sitting had 0.29 and 0.78 with scattered columns, and the first table 0.56 and 2.3. [The cause is probably patches](#on-499-machines) | 1.15 s |
 | Small jobs beside a cumsum, which took 10.4 s | 0.66 and 2.1 s | 2.5 s |
 
 ### What stands between this and the limit
@@ -418,7 +418,27 @@ Only the new build ran what follows, on the last round's source.
    A move would have to start in the middle of a shard, or an archive would have to be dealt by its disks' measured speeds.
 3. **A smoothing fills its cores,** of which a quarter or more go on messages and tunnels. It writes twice a cumsum's bytes, and its median machine takes 11 to 12 s.
 4. **A mean still moves too many votes.** With the lower bound it sends 24 to 35 GB where it sent 40 to 44, and is no faster than before. The 120 machines' best setting also had twice the tolerance, which the simulator's test of unlike nodes does not allow.
-5. **Generating an array is a third slower than in 0.5.0.** That began with patches, and was not traced.
+5. **Busy regions now fall on few nodes,** as the next section shows.
+6. **Generating an array is a third slower than in 0.5.0.** That began with patches, and was not traced.
+
+### On 499 machines
+
+Another 199 machines joined those, and a new cluster had the same bytes on each: a map of 2560 x 10000, or 2.05 TB. The build was 37609017. The bad hour's idle nodes still ran on 285 of them. About 0.1% of each output was compared, and was exact.
+
+| Job | Took | Limits | Writing | Substitutes | GB sent | Idle, up to the 90% |
+|---|---|---|---|---|---|---|
+| cumsum | 10.3 | 3.2 | 5.5 / 8.5 / 10.0 | 563 | 52 | 50% |
+| cumsum | 10.0 | 3.1 | 5.9 / 7.4 / 9.7 | 542 | 98 | 40% |
+| cumsum | 9.6 | 3.0 | 5.0 / 6.5 / 9.1 | 205 | 61 | 41% |
+| smooth | 19.2 | 4.4 | 9.8 / 13.4 / 18.9 | 529 | 147 | 36% |
+
+The median machine is as quick as among 300. Only the tail is longer, so each node keeps 81% of its throughput for a cumsum.
+
+**Small jobs are the worst result of the round.** At ten a second, of 0.2 to 2 GB each, the typical one took 1.25 s and the slowest 1% took 7.6 s. A second try gave 0.92 and 5.0 s.
+Beside them a whole cumsum had not ended after 49 s, when it was cancelled, and some small jobs had waited for 17 s or more. Their answers were not checked.
+Three of the slowest, and one of the typical speed, all lay in the busiest region, and the two slowest read from 10 and 18 nodes of 499. They had thousands of hedges.
+[Patches](patches.md) put neighbouring columns on the same nodes, so a popular region overloads those, and a large job gets their last turns. That is inferred: scattered columns did not run on these machines.
+Patches were chosen for smoothings and timed with whole scans, but never with small jobs at full size. Smaller patches, several to a node, are the thing to try.
 
 ### Forty terabytes on twelve large servers
 
